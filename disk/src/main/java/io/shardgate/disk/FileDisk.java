@@ -1,6 +1,5 @@
 package io.shardgate.disk;
 
-import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.disk.Disk;
@@ -12,6 +11,7 @@ import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.file.ContinuityDirectory;
 import io.shardgate.core.file.ContinuityFile;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.topology.CheckpointLocation;

@@ -23,12 +23,15 @@ class ActivePlayerTest {
     private static final int ITEM_COUNT = 300;
     private static final String ITEM = "x".repeat(150);
 
+    /** Covers the heads of a player and one page. */
+    private static final long MAX_MISS_BYTES = 18 << 10;
+
     private final Scenario scenario = new Scenario(2, 1);
 
     ActivePlayerTest() {
         for (int player = 0; player < PLAYER_COUNT; player++) {
-            sendWrite("HSET {a" + player + "}:profile gold 1000");
-            sendWrite("HSET {a" + player + "}:items"
+            sendWrite("TXN 4 HSET {a" + player + "}:profile gold 1000 " + (2 + 2 * ITEM_COUNT) + " HSET {a" + player
+                    + "}:items"
                     + IntStream.range(0, ITEM_COUNT)
                             .mapToObj(item -> " i" + item + " " + ITEM)
                             .collect(Collectors.joining()));
@@ -37,10 +40,44 @@ class ActivePlayerTest {
     }
 
     @Test
-    void firstWriteLoadsThePlayerInOneExecution() {
+    void firstWriteLoadsOnlyItsRowsAndOnlyOnThePrimary() {
         long taskCount = countWorkerTasks();
+        long loadedBytes = countLoadedBytes();
+
         buyItem(0, 0);
+        scenario.runForMillis(1_000);
+
         assertThat(countWorkerTasks() - taskCount).isOne();
+        assertThat(countLoadedBytes() - loadedBytes).isBetween(1L, MAX_MISS_BYTES);
+    }
+
+    @Test
+    void firstReadLoadsOnlyItsRows() {
+        long loadedBytes = countLoadedBytes();
+
+        assertThat(scenario.runCommand("HGET", "{a0}:items", "i0").getText()).isEqualTo(ITEM);
+        scenario.runForMillis(1_000);
+
+        assertThat(countLoadedBytes() - loadedBytes).isBetween(1L, MAX_MISS_BYTES);
+    }
+
+    @Test
+    void missDoesNotLoadTheCachedRowsOfItsCommand() {
+        // After these, the creation of player 0 no longer counts toward its preload.
+        for (int index = 0; index < 200; index++) {
+            sendWrite("HINCRBY {a1}:profile gold 1");
+        }
+        sendWrite("HSET {a0}:save a " + "x".repeat(7_000) + " b " + "x".repeat(7_000));
+        long loadedBytes = countLoadedBytes();
+
+        scenario.runCommand("TXN 3 HGET {a0}:save a 3 HGET {a0}:items i0".split(" "));
+
+        assertThat(countLoadedBytes() - loadedBytes).isBetween(1L, MAX_MISS_BYTES);
+    }
+
+    @Test
+    void repeatedWritesLoadTheWholePlayer() {
+        activatePlayer();
 
         assertNoWorkerIsNeeded(0);
     }
@@ -66,8 +103,21 @@ class ActivePlayerTest {
     }
 
     @Test
+    void preloadedPagesHaveTheWritesThatWereAppliedSinceTheirSnapshot() {
+        for (int item = 0; item < 20; item++) {
+            sendWrite("HSET {a0}:items i" + item + " sword");
+        }
+        scenario.runForMillis(1_000);
+
+        for (int item = 0; item < 20; item++) {
+            assertThat(scenario.runCommand("HGET", "{a0}:items", "i" + item).getText())
+                    .isEqualTo("sword");
+        }
+    }
+
+    @Test
     void newPrimaryHasTheActivePlayers() {
-        buyItem(0, 0);
+        activatePlayer();
         StorageHost primary = scenario.getPrimary(0);
         primary.killProcess();
         scenario.awaitFailover(primary);
@@ -80,7 +130,7 @@ class ActivePlayerTest {
         Fault copyStall = scenario.getPrimary(1).stallCopies();
         long moveId = scenario.startMove(0, 1);
         scenario.runForMillis(500);
-        buyItem(0, 0);
+        activatePlayer();
         copyStall.endFault();
         scenario.awaitMove(moveId);
         assertThat(scenario.fetchShard(0).groupId()).isOne();
@@ -90,7 +140,7 @@ class ActivePlayerTest {
 
     @Test
     void jobsThatReadEveryPlayerDoNotEvictAnActiveOne() {
-        buyItem(0, 0);
+        activatePlayer();
         for (int index = 0; index < 2 * PLAYER_COUNT; index++) {
             scenario.runCommand("HGETALL", "{a" + (1 + index % (PLAYER_COUNT - 1)) + "}:items");
             scenario.runCommand("SCAN", "0", "COUNT", "1000");
@@ -101,13 +151,25 @@ class ActivePlayerTest {
     }
 
     @Test
+    void singleWritesToEveryPlayerNeitherPreloadThemNorEvictAnIdleActiveOne() {
+        activatePlayer();
+        long preloadCount = countPreloads();
+
+        for (int player = 1; player < PLAYER_COUNT; player++) {
+            sendWrite("HSET {a" + player + "}:items i0 a i1 b i2 c i3 d i4 e");
+        }
+
+        assertThat(countPreloads()).isEqualTo(preloadCount);
+        assertNoWorkerIsNeeded(0);
+    }
+
+    @Test
     void playersThatDoNotFitAreNotLoadedWholeAgainAndAgain() {
         for (int index = 0; index < 1_500; index++) {
             buyItem(scenario.context.random().nextInt(25), index % ITEM_COUNT);
         }
 
-        assertThat(scenario.context.coverage().getCount("shardgate_preloaded_hash_tags_total"))
-                .isLessThan(200);
+        assertThat(countPreloads()).isLessThan(200);
     }
 
     @Test
@@ -134,6 +196,15 @@ class ActivePlayerTest {
         assertThat(sendWrite(requestId, increment).getText()).isEqualTo("1001");
         scenario.runForMillis(20_000);
         assertThat(sendWrite(requestId, increment).getText()).isEqualTo("1001");
+    }
+
+    /** Uses player 0 repeatedly, and then misses one of its pages. */
+    private void activatePlayer() {
+        for (int index = 0; index < 16; index++) {
+            sendWrite("HINCRBY {a0}:profile gold 1");
+        }
+        buyItem(0, 0);
+        scenario.runForMillis(100);
     }
 
     private void assertNoWorkerIsNeeded(int player) {
@@ -172,6 +243,10 @@ class ActivePlayerTest {
         long timeMillis =
                 Host.START_WALL_CLOCK_MILLIS + scenario.context.scheduler().getNowNanos() / Durations.MILLISECOND;
         return new String(RequestIds.generateUuidV7(timeMillis, scenario.context.random()), US_ASCII);
+    }
+
+    private long countPreloads() {
+        return scenario.context.coverage().getCount("shardgate_preloaded_hash_tags_total");
     }
 
     private long countLoadedBytes() {

@@ -21,7 +21,7 @@ class CacheWarmingTest {
     private final Scenario scenario = new Scenario(1, createSettings());
 
     @Test
-    void targetCachesKeysThatChangedDuringTheMove() {
+    void targetCachesKeysThatChangedRepeatedlyDuringTheMove() {
         for (int index = 0; index < 100; index++) {
             scenario.runCommand("HSET", "key" + index, "gold", "1", "data", VALUE);
         }
@@ -29,12 +29,14 @@ class CacheWarmingTest {
                 envelope -> envelope.message() instanceof ImportStatus status && status.committedSequence() >= 0);
         long moveId = scenario.startMove(0, 1);
         scenario.runUntilSent(hasType(ControlEntry.MoveInBegin.class));
-        scenario.runCommand("HINCRBY", "key7", "gold", "1");
+        for (int index = 0; index < 3; index++) {
+            scenario.runCommand("HINCRBY", "key7", "gold", "1");
+        }
         delay.endFault();
         assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
         scenario.runForMillis(500);
 
-        assertThat(countWorkerReads("key7", "2")).isZero();
+        assertThat(countWorkerReads("key7", "4")).isZero();
         assertThat(countWorkerReads("key8", "1")).isOne();
     }
 

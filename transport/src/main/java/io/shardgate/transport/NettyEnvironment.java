@@ -17,6 +17,7 @@ import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.core.topology.Location;
 import io.shardgate.transport.metrics.MetricRegistry;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -283,7 +284,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
 
     @Override
     public long getThreadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return ThreadBeanHolder.THREADS.getCurrentThreadCpuTime();
     }
 
     @Override
@@ -458,5 +459,10 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
             Thread.currentThread().interrupt();
             throw new IllegalStateException("interrupted while closing environment " + name, e);
         }
+    }
+
+    /** Looks the bean up once, at its first use. Each lookup takes several microseconds. */
+    private static final class ThreadBeanHolder {
+        static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     }
 }

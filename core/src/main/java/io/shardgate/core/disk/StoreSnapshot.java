@@ -1,9 +1,9 @@
 package io.shardgate.core.disk;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntConsumer;
-import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a store after one batch, without those of discarded ranges. So all snapshots of a shard at one sequence have

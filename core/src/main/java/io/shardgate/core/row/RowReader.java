@@ -1,11 +1,6 @@
 package io.shardgate.core.row;
 
-import static java.util.Objects.requireNonNull;
-
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.BiPredicate;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The stored rows of one shard at one sequence, in unsigned byte order. Returned arrays must not be modified. */

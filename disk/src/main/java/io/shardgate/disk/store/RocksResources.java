@@ -176,8 +176,11 @@ final class RocksResources implements AutoCloseable {
     private Options createReadOptions(Cache cache, org.rocksdb.Logger logger) {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setBlockCache(cache)
-                // A quarter of the default index size, and fewer device reads for a player's pages.
-                .setBlockSize(Integer.getInteger("tune.block", 16 << 10)).setBlockSizeDeviation(Integer.getInteger("tune.dev", 10)).setIndexBlockRestartInterval(Integer.getInteger("tune.restart", 1))
+                // A miss reads whole blocks. With this deviation, a block has one compressed page instead of two.
+                .setBlockSize(4 << 10)
+                .setBlockSizeDeviation(60)
+                // Delta-encodes the index, which small blocks enlarge.
+                .setIndexBlockRestartInterval(8)
                 .setFilterPolicy(registerReference(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

@@ -1,15 +1,12 @@
 package io.shardgate.disk.store;
 
 import io.shardgate.core.disk.StoreSnapshot;
-import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.disk.file.CloseGuard;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +54,15 @@ final class RocksStoreSnapshot implements StoreSnapshot {
     @Override
     public byte @Nullable [] getRow(byte[] key) {
         byte[] storedValue = getStoredValue(key, _ -> {});
- return storedValue == null ? null : compressor.decodeValue(key, storedValue);
+        return storedValue == null ? null : compressor.decodeValue(key, storedValue);
     }
 
     @Override
     public byte @Nullable [] getStoredValue(byte[] key, IntConsumer sizeCheck) {
         guard.beginCall();
         try {
-            return calls.callRead("read", () -> Optional.ofNullable(loader.loadStoredValue(lookupOptions, key, sizeCheck)))
+            return calls.callRead(
+                            "read", () -> Optional.ofNullable(loader.loadStoredValue(lookupOptions, key, sizeCheck)))
                     .orElse(null);
         } finally {
             guard.endCall();

@@ -1,11 +1,11 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.SpaceReserve;

@@ -1,8 +1,5 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.core.row.RowTables;
-import io.shardgate.core.row.FieldRecord;
-import io.shardgate.core.row.RowCodec;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -10,6 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Varints;
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.RowCodec;
+import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -11,9 +11,11 @@ import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.Field;
+import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import java.io.IOException;
@@ -137,13 +139,38 @@ class StoredValuesTest {
             StoreSnapshot snapshot = store.openSnapshot();
             Map<RowKey, ByteBuffer> records = new TreeMap<>();
 
-            snapshot.scanRecords(
-                    encodeText("@"), encodeText("Z"), (key, record) -> records.put(new RowKey(key), record) == null);
+            RowCodec codec = fixture.catalog().getRowCodec();
+            snapshot.scanStoredValues(
+                    encodeText("@"),
+                    encodeText("Z"),
+                    (key, storedValue) -> records.put(new RowKey(key), codec.decodeRecord(key, storedValue)) == null);
 
             assertThat(records)
                     .hasSize(50)
                     .allSatisfy((key, record) ->
                             assertThat(record).isEqualTo(Records.decodeRow(key.bytes(), snapshot.getRow(key.bytes()))));
+        }
+    }
+
+    @Test
+    void storedValueOfAPageAcceptsAppendedFragments() {
+        byte[] key = {RowTables.PAGES, 1};
+        byte[] name = encodeText("item");
+        byte[] row = FieldRows.encodeFragment(new byte[0], List.of(Field.createValue(name, createPage(1, 8_000))));
+        byte[] fragment = FieldRows.encodeFragment(new byte[0], List.of(Field.createValue(name, encodeText("sword"))));
+        try (ValueCompressor codec = new ValueCompressor()) {
+            byte[] storedRow = codec.encodeValue(key, row);
+            byte[] suffix = codec.encodeValue(key, fragment);
+
+            byte[] storedValue = ByteBuffer.allocate(storedRow.length + suffix.length)
+                    .put(storedRow)
+                    .put(suffix)
+                    .array();
+
+            assertThat(storedValue).hasSizeLessThan(row.length / 2);
+            assertThat(codec.countAppendedBytes(storedValue)).isEqualTo(suffix.length);
+            assertThat(new FieldRecord(codec.decodeRecord(key, storedValue)).encodeRow())
+                    .isEqualTo(fragment);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.disk;
 
-import io.shardgate.core.row.RowCodec;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.CorruptionException;
@@ -13,6 +12,7 @@ import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.Durations;

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.disk;
 
-import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointFailedException;
@@ -14,6 +13,7 @@ import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An open shard store. A crash or a close keeps a random prefix of the batches since the last flush. */

@@ -11,21 +11,31 @@ import java.util.function.LongSupplier;
  */
 public final class CachePolicy {
     /** The part of the ring that one lap frees. A smaller one makes each lap copy more, for each byte that it frees. */
-    private static final double EVICTED_SHARE = tune("share", 0.2);
+    private static final double EVICTED_SHARE = 0.25;
 
-    /** Decoding takes about a sixth of the time of a miss, and a decoded page takes the memory of four compressed ones. */
-    private static final double MIN_DECODED_PRIORITY_RATIO = tune("decoded", 8);
+    /** A decoded page takes the memory of this many compressed ones, which divides its priority. */
+    private static final double DECODED_SIZE_RATIO = 4;
 
-    /** Keeps a page whose priority fluctuates from changing its form repeatedly. */
-    private static final double DECODING_HYSTERESIS = tune("hysteresis", 2);
+    /** A decoded page saves each hit only about a fifth of the time of a miss, so it needs more uses to be worth its memory. */
+    private static final double MIN_DECODING_PRIORITY_RATIO = 32;
 
-    private static final double MIN_PRELOAD_PRIORITY_RATIO = tune("preload", 2);
+    /** A preload must exceed the threshold by this factor times the refault share, because it displaces rows that are in use. */
+    private static final double PRELOAD_REFAULT_PENALTY = 128;
 
-    /** A preload costs as much as a few misses, so it needs evidence that as many will follow. */
-    private static final double MIN_PRELOAD_USE_COUNT = tune("uses", 2.5);
+    /** Below this refault share the active players fit, so all pages are cached decoded. */
+    private static final double MAX_FITTING_REFAULT_SHARE = 0.0005;
+
+    /** Keeps the moving average from becoming a subnormal number, whose arithmetic is slow. */
+    private static final double MIN_REFAULT_SHARE = 1e-9;
+
+    /** A preload costs as much as a few misses, so it waits for a third use. */
+    private static final double MIN_PRELOAD_USE_COUNT = 1.5;
 
     /** A hash tag that was used once ranks below any that was used twice in the last ten half-lives. */
     private static final float FIRST_USE_WEIGHT = 1f / 1024;
+
+    /** A use is a first one unless the previous first use was within two half-lives. */
+    private static final float MIN_REUSE_COUNT = FIRST_USE_WEIGHT / 4;
 
     /** Bounds the unused records that one busy hash tag keeps. */
     private static final int MAX_TAG_USE_COUNT = 256;
@@ -34,25 +44,26 @@ public final class CachePolicy {
     private static final int MIN_TAG_RECORD_COUNT = 32;
 
     /** A hit counts fully for a row of this size, and less for a larger one. */
-    private static final double HIT_WEIGHT_BYTES = tune("hit", 512);
+    private static final double HIT_WEIGHT_BYTES = 1024;
 
     /** The size of any page in its priority, which must not depend on its form. */
     private static final int NOMINAL_PAGE_BYTES = 4 << 10;
 
-    private static final double RECORDS_PER_HALF_LIFE_USE = tune("half", 8);
+    /** The half-life, in uses, is the number of cached records over this: about four uses for each cached player. */
+    private static final int RECORDS_PER_HALF_LIFE_USE = 8;
+
     private static final int MAX_BYTES_PER_RECORD = 16 << 10;
     private static final int MIN_HALF_LIFE_USE_COUNT = 64;
     private static final int BYTES_PER_TAG_SLOT = 4 << 10;
     private static final int THRESHOLD_UPDATES_PER_LAP = 32;
 
-    private static double tune(String name, double value) {
-        return Double.parseDouble(System.getProperty("tune." + name, "" + value));
-    }
-
     private final UseClock clock = new UseClock();
     private final EntryRing ring;
-    private final TagTable tags;
+    private final HashTagTable tags;
     private final LongSupplier recordCount;
+
+    /** The recent share of uses whose hash tag had lost a record since its previous use. */
+    private double refaultShare;
 
     private double threshold;
     private int thresholdEpoch;
@@ -61,42 +72,46 @@ public final class CachePolicy {
     CachePolicy(EntryRing ring, LongSupplier recordCount) {
         this.ring = ring;
         this.recordCount = recordCount;
-        tags = new TagTable(ring.getMaxUsedBytes() / BYTES_PER_TAG_SLOT, clock);
+        tags = new HashTagTable(ring.getMaxUsedBytes() / BYTES_PER_TAG_SLOT, clock);
     }
 
     /** Counts one command on a hash tag, whether its rows are cached or not. First uses do not age the other tags. */
     public void recordTagUse(int replicaId, int tagPrefix) {
         long tagHash = computeTagHash(replicaId, tagPrefix);
         int slot = tags.findSlot(tagHash);
-        if (slot == TagTable.NO_SLOT) {
-            tags.addUse(tags.addTag(tagHash), FIRST_USE_WEIGHT);
+        slot = slot == HashTagTable.NO_SLOT ? tags.addTag(tagHash) : slot;
+        boolean isRefault = tags.pollEviction(slot);
+        if (tags.getUseCount(slot) < MIN_REUSE_COUNT) {
+            tags.addUse(slot, FIRST_USE_WEIGHT);
             return;
         }
         tags.addUse(slot, 1);
         long fullRecordCount = Math.max(recordCount.getAsLong(), ring.getMaxUsedBytes() / MAX_BYTES_PER_RECORD);
-        clock.advanceTime(Math.max(MIN_HALF_LIFE_USE_COUNT, (long) (fullRecordCount / RECORDS_PER_HALF_LIFE_USE)));
+        long halfLifeUseCount = Math.max(MIN_HALF_LIFE_USE_COUNT, fullRecordCount / RECORDS_PER_HALF_LIFE_USE);
+        clock.advanceTime(halfLifeUseCount);
+        refaultShare += ((isRefault ? 1 : MIN_REFAULT_SHARE) - refaultShare) / halfLifeUseCount;
     }
 
     /** Returns whether the uncached rows of a hash tag would be used more than the rows that they would displace. */
     public boolean shouldPreload(int replicaId, int tagPrefix) {
         int slot = tags.findSlot(computeTagHash(replicaId, tagPrefix));
-        return slot != TagTable.NO_SLOT
+        return slot != HashTagTable.NO_SLOT
                 && !tags.isLoaded(slot)
                 && tags.getUseCount(slot) >= MIN_PRELOAD_USE_COUNT
-                && getTagPriority(slot) >= MIN_PRELOAD_PRIORITY_RATIO * getThreshold();
+                && getTagPriority(slot) >= (1 + PRELOAD_REFAULT_PENALTY * refaultShare) * getThreshold();
     }
 
     /** Makes {@link #shouldPreload} false until one of the hash tag's records is evicted. */
     public void recordPreload(int replicaId, int tagPrefix) {
         int slot = tags.findSlot(computeTagHash(replicaId, tagPrefix));
-        if (slot != TagTable.NO_SLOT) {
-            tags.setLoaded(slot, true);
+        if (slot != HashTagTable.NO_SLOT) {
+            tags.markLoaded(slot);
         }
     }
 
-    /** Returns whether a hash tag's pages should enter the cache decoded. That holds for all while the cache has free space. */
+    /** Returns whether a hash tag's pages should enter the cache decoded. That holds for all while the active players fit. */
     public boolean shouldDecodePages(int replicaId, int tagPrefix) {
-        return reachesDecodingPriority(getTagPriority(tags.findSlot(computeTagHash(replicaId, tagPrefix))));
+        return shouldDecode(getTagPriority(tags.findSlot(computeTagHash(replicaId, tagPrefix))));
     }
 
     void recordHit(CacheEntry entry) {
@@ -105,7 +120,7 @@ public final class CachePolicy {
 
     void recordAddition(int replicaId, byte[] key) {
         int slot = findSlot(replicaId, key);
-        if (slot != TagTable.NO_SLOT) {
+        if (slot != HashTagTable.NO_SLOT) {
             tags.addRecordCount(slot, 1);
         }
     }
@@ -113,34 +128,37 @@ public final class CachePolicy {
     /** {@code isEviction} is false for a row that was deleted or is being replaced. */
     void recordRemoval(int replicaId, byte[] key, boolean isEviction) {
         int slot = findSlot(replicaId, key);
-        if (slot != TagTable.NO_SLOT) {
+        if (slot != HashTagTable.NO_SLOT) {
             tags.addRecordCount(slot, -1);
-            tags.setLoaded(slot, tags.isLoaded(slot) && !isEviction);
+            if (isEviction) {
+                tags.markEvicted(slot);
+            }
         }
     }
 
+    boolean shouldEvict(CacheEntry entry, byte[] key) {
+        return getPriority(entry, key) <= getThreshold();
+    }
+
+    boolean shouldDecodePage(CacheEntry compressedPage, byte[] key) {
+        return shouldDecode(getPriority(compressedPage, key));
+    }
+
+    private boolean shouldDecode(double priority) {
+        return refaultShare < MAX_FITTING_REFAULT_SHARE || priority >= MIN_DECODING_PRIORITY_RATIO * getThreshold();
+    }
+
     /** A row ranks by its own hits or by its share of its hash tag's uses, so an active player keeps the pages it has yet to use. */
-    double getPriority(CacheEntry entry, byte[] key) {
-        int entryBytes = key[0] == RowTables.PAGES ? NOMINAL_PAGE_BYTES : entry.getEntryBytes();
-        return Math.max(
-                clock.getCount(entry.getUseCounter()) * HIT_WEIGHT_BYTES / entryBytes,
-                getTagPriority(findSlot(entry.getReplicaId(), key)));
-    }
-
-    boolean shouldEvict(double priority) {
-        return priority <= getThreshold();
-    }
-
-    boolean shouldCompress(double priority) {
-        return priority < MIN_DECODED_PRIORITY_RATIO * getThreshold();
-    }
-
-    boolean reachesDecodingPriority(double priority) {
-        return !shouldCompress(priority / DECODING_HYSTERESIS);
+    private double getPriority(CacheEntry entry, byte[] key) {
+        boolean isPage = key[0] == RowTables.PAGES;
+        double hitWeight = HIT_WEIGHT_BYTES / (isPage ? NOMINAL_PAGE_BYTES : entry.getEntryBytes());
+        double priority = Math.max(
+                hitWeight * clock.getCount(entry.getUseCounter()), getTagPriority(findSlot(entry.getReplicaId(), key)));
+        return isPage && !entry.isCompressed() ? priority / DECODED_SIZE_RATIO : priority;
     }
 
     private double getTagPriority(int slot) {
-        return slot == TagTable.NO_SLOT
+        return slot == HashTagTable.NO_SLOT
                 ? 0
                 : Math.min(tags.getUseCount(slot), MAX_TAG_USE_COUNT)
                         / Math.max(tags.getRecordCount(slot), MIN_TAG_RECORD_COUNT);
@@ -158,7 +176,7 @@ public final class CachePolicy {
     private int findSlot(int replicaId, byte[] key) {
         return RowTables.hasTagPrefix(key)
                 ? tags.findSlot(computeTagHash(replicaId, RowTables.getTagPrefix(key)))
-                : TagTable.NO_SLOT;
+                : HashTagTable.NO_SLOT;
     }
 
     private static long computeTagHash(int replicaId, int tagPrefix) {

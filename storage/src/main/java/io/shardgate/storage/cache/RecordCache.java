@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * either of its forms: one of {@link Records}, or for a <em>compressed</em> page its stored value, which each lookup decodes. Only
  * the event loop uses it.
  *
- * <p>Entries are appended to a ring. The {@link CachePolicy} decides whether the oldest is evicted, compressed or appended again.
+ * <p>Entries are appended to a ring. The {@link CachePolicy} decides whether the oldest is evicted or appended again.
  */
 public final class RecordCache {
     /** Returned, and compared by identity, if the cache does not know the row. */
@@ -200,7 +200,7 @@ public final class RecordCache {
         CacheEntry entry = segments.getEntry(address);
         ByteBuffer record = codec.decodeRecord(key, entry.copyValue(NO_BYTES));
         decodedBytes += record.limit();
-        if (decodedPages.size() < MAX_DECODED_PAGE_COUNT && policy.reachesDecodingPriority(policy.getPriority(entry, key))) {
+        if (decodedPages.size() < MAX_DECODED_PAGE_COUNT && policy.shouldDecodePage(entry, key)) {
             if (decodedPages.isEmpty()) {
                 deferredExecutor.accept(this::installDecodedPages);
             }
@@ -280,35 +280,14 @@ public final class RecordCache {
 
     private void evictOrRelocate(CacheEntry entry, boolean mustEvict) {
         byte[] key = entry.copyKey();
-        double priority = policy.getPriority(entry, key);
-        if (mustEvict || policy.shouldEvict(priority)) {
+        if (mustEvict || policy.shouldEvict(entry, key)) {
             policy.recordRemoval(entry.getReplicaId(), key, true);
         } else {
-            ByteBuffer page = key[0] == RowTables.PAGES && !entry.isCompressed() && policy.shouldCompress(priority)
-                    ? entry.getValue()
-                    : null;
-            CacheEntry relocated = page == null ? appendCopy(entry) : appendCompressedCopy(entry, key, page);
-            index.addAddress(entry.getHash(), relocated.address());
+            CacheEntry copy = ring.appendEntry(entry.getEntryBytes());
+            copy.segment().put(copy.offset(), entry.segment(), entry.offset(), entry.getEntryBytes());
+            index.addAddress(entry.getHash(), copy.address());
         }
         freeEntry(entry);
-    }
-
-    private CacheEntry appendCopy(CacheEntry entry) {
-        CacheEntry copy = ring.appendEntry(entry.getEntryBytes());
-        copy.segment().put(copy.offset(), entry.segment(), entry.offset(), entry.getEntryBytes());
-        return copy;
-    }
-
-    private CacheEntry appendCompressedCopy(CacheEntry entry, byte[] key, ByteBuffer page) {
-        ByteBuffer storedValue = ByteBuffer.wrap(codec.encodeValue(key, new FieldRecord(page).encodeRow()));
-        int entryBytes = computeEntryBytes(key, storedValue, 0);
-        if (entryBytes > entry.getEntryBytes()) {
-            return appendCopy(entry);
-        }
-        CacheEntry copy = ring.appendEntry(entryBytes);
-        copy.writeContent(entry.getReplicaId(), key, entry.getHash(), storedValue, true);
-        copy.setUseCounter(entry.getUseCounter());
-        return copy;
     }
 
     private void freeEntry(CacheEntry entry) {

@@ -17,7 +17,7 @@ public final class CacheMissException extends RuntimeException {
         super(null, null, false, false);
         this.key = key;
         this.absentRequestKeys = absentRequestKeys;
- this.cachedKeys = cachedKeys;
+        this.cachedKeys = cachedKeys;
     }
 
     /** Returns whether the command needs only the lookup of a permanent, old or repeated request ID so far. */

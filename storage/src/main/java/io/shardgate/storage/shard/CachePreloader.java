@@ -1,16 +1,16 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.storage.cache.CachePolicy;
-import java.util.LinkedHashSet;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.cache.CachePolicy;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

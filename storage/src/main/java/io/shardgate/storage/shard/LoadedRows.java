@@ -1,15 +1,13 @@
 package io.shardgate.storage.shard;
 
-import java.util.Arrays;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowCodec;
-import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowKey;
-import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.HeadFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +84,9 @@ final class LoadedRows {
     @Nullable
     ByteBuffer getRecord(RowKey key) {
         LoadedRow row = getRow(key);
-        return row.record != null || row.storedValue == null ? row.record : codec.decodeRecord(key.bytes(), row.storedValue);
+        return row.record != null || row.storedValue == null
+                ? row.record
+                : codec.decodeRecord(key.bytes(), row.storedValue);
     }
 
     byte @Nullable [] getStoredPage(RowKey key) {

@@ -14,10 +14,8 @@ import io.shardgate.storage.cache.RequestIdFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +25,8 @@ final class ReplicaCache {
     /** Covers the pages of a hash of about 1.5 MB. */
     private static final int REMOVED_NODE_LIMIT = 256;
 
+    private static final int MISSED_WRITE_SLOT_COUNT = 256;
+
     private final RecordCache cache;
     private final int replicaId;
     private final CpuCachePrefetcher prefetcher;
@@ -35,6 +35,9 @@ final class ReplicaCache {
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
     private final List<byte[]> dueRewriteKeys = new ArrayList<>();
+
+    /** By tag prefix, a key that a write has missed before its use was counted. A collision only delays a preload. */
+    private final byte[] @Nullable [] missedWriteKeys = new byte[MISSED_WRITE_SLOT_COUNT][];
 
     // The write and the hash tag whose use was counted last.
     private long countedSequence;
@@ -85,7 +88,15 @@ final class ReplicaCache {
         cache.getPolicy().recordTagUse(replicaId, tagPrefix);
     }
 
-    void reportMiss(byte[] key) {
+    /** Handles a command's miss of the head or page of {@code key}. */
+    void reportMiss(byte[] key, boolean isWrite) {
+        int tagPrefix = RowTables.getTagPrefix(key);
+        if (isWrite) {
+            missedWriteKeys[getMissedWriteSlot(tagPrefix)] = key;
+            return;
+        } else if (key[0] == RowTables.HEADS) {
+            recordRead(tagPrefix);
+        }
         missListener.accept(key);
     }
 
@@ -140,7 +151,7 @@ final class ReplicaCache {
             if (storeChange != null) {
                 return storeChange;
             }
-            reportMiss(key);
+            missListener.accept(key);
         } else if (change.kind() == RowChange.Kind.DELETE
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
@@ -189,11 +200,21 @@ final class ReplicaCache {
             countedSequence = sequence;
             countedTagPrefix = tagPrefix;
             cache.getPolicy().recordTagUse(replicaId, tagPrefix);
+            byte[] missedKey = missedWriteKeys[getMissedWriteSlot(tagPrefix)];
+            if (missedKey != null) {
+                missedWriteKeys[getMissedWriteSlot(tagPrefix)] = null;
+                missListener.accept(missedKey);
+            }
         }
     }
 
+    private static int getMissedWriteSlot(int tagPrefix) {
+        return (int) RowKey.mixHash(tagPrefix, 0) & (MISSED_WRITE_SLOT_COUNT - 1);
+    }
+
     /** {@code changes} were applied after {@code storedSequence}, and are newest first. */
-    private void installRecord(RowKey key, @Nullable ByteBuffer storedRecord, long storedSequence, List<TailChange> changes) {
+    private void installRecord(
+            RowKey key, @Nullable ByteBuffer storedRecord, long storedSequence, List<TailChange> changes) {
         if (HeadFilter.isFilterKey(key.bytes())) {
             changes.forEach(next -> HeadFilter.addHead(requireNonNull(storedRecord), next.change.key()));
             cache.putRecord(replicaId, key.bytes(), key.hash(), storedRecord);

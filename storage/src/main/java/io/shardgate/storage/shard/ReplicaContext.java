@@ -17,10 +17,12 @@ record ReplicaContext(
         this(
                 node,
                 new RecordCache(
-                        node.settings().rowCacheBytes(), node.disk().getRowCodec(),
+                        node.settings().rowCacheBytes(),
+                        node.disk().getRowCodec(),
                         node.environment()::allocateCacheMemory,
                         (allocation, callback) ->
-                                node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback), node.environment()::deferTask),
+                                node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback),
+                        node.environment()::deferTask),
                 new TailUsage(node),
                 new ApplyScheduler(node),
                 new ViewMemory(node.settings().tailBytes() / 2),

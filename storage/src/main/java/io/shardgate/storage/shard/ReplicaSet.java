@@ -1,6 +1,5 @@
 package io.shardgate.storage.shard;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointCopy;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +69,10 @@ public final class ReplicaSet {
         this.lineage = new StoreLineage(context);
         this.replicaContext = new ReplicaContext(context);
         this.preloader = new CachePreloader(replicaContext);
-        this.decodedBytesCounter = context.getMetrics().createCounter("shardgate_decoded_page_bytes_total", "Bytes that the event loop decoded from compressed cached pages");
+        this.decodedBytesCounter = context.getMetrics()
+                .createCounter(
+                        "shardgate_decoded_page_bytes_total",
+                        "Bytes that the event loop decoded from compressed cached pages");
         for (StoreId storeId : context.disk().listStores()) {
             openOrQuarantine(
                             storeId, () -> context.disk().openStore(storeId), getTimeMillis(), getReasonPrefix(storeId))

@@ -56,9 +56,7 @@ public final class ShardReplica {
         this.listener = listener;
         this.storeId = storeId;
         handle = new StoreHandle(context.node(), store == null ? null : store.store(), this::handleDamage);
-        rows = store == null
-                ? null
-                : ReplicaRows.createRows(context, replicaId, store, handle, this::handleCacheMiss);
+        rows = store == null ? null : ReplicaRows.createRows(context, replicaId, store, handle, this::handleCacheMiss);
         committedSequence = store == null ? 0 : store.snapshot().getSequence();
         appendedSequence = committedSequence;
     }
@@ -181,7 +179,8 @@ public final class ShardReplica {
     /** Returns a reader of the appended records for the event loop. It also finds what the open {@code view} has loaded. */
     public RecordReader createAppendedReader(@Nullable StoreView view) {
         LoadedRows loadedRows = view != null && view.belongsTo(this) ? view.getLoadedRows() : null;
-        return new CachedReader(this, CachedReader.Purpose.WRITE, appendedSequence, loadedRows, StoreView.MAX_PLAYER_BYTES);
+        return new CachedReader(
+                this, CachedReader.Purpose.WRITE, appendedSequence, loadedRows, StoreView.MAX_PLAYER_BYTES);
     }
 
     /** Returns a reader of the committed records for a worker thread, which cancels a command beyond {@code maxBytes}. */

@@ -1,7 +1,5 @@
 package io.shardgate.storage.shard;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.MergingVisitor;
@@ -10,12 +8,11 @@ import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.storage.cache.HeadFilter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,12 +48,10 @@ public final class StoreView implements RecordReader {
     /** Records at {@link #sequence} from the event loop. A null value is an absent row. */
     private final Map<RowKey, @Nullable ByteBuffer> copiedRecords = new HashMap<>();
 
-
     private @Nullable CommandTimer timer;
     private @Nullable ConflictDetector conflicts;
     /** The tail may lack later writes, so the loaded records cannot be brought up to date. */
     private boolean isDetached;
-
 
     StoreView(ShardReplica replica, long sequence, int readerNumber, long maxBytes) {
         this.replica = replica;
@@ -68,7 +63,10 @@ public final class StoreView implements RecordReader {
         tail.removeChangesUpTo(snapshot.sequence);
         isOrdinary = maxBytes <= MAX_ORDINARY_BYTES;
         loadedRows = new LoadedRows(
-                snapshot.rows, replica.getContext().node().disk().getRowCodec(), maxBytes, isOrdinary ? replica.getContext().viewMemory() : null);
+                snapshot.rows,
+                replica.getContext().node().disk().getRowCodec(),
+                maxBytes,
+                isOrdinary ? replica.getContext().viewMemory() : null);
         lostHistory = replica.getLostHistory();
         discardCount = replica.getDiscardCount();
         mayHaveFormat1Rows = replica.mayHaveFormat1Rows();
@@ -95,10 +93,7 @@ public final class StoreView implements RecordReader {
         copyCachedRecords(miss.listCachedKeys());
         byte[] key = miss.getKey();
         if (key != null && RowTables.hasFields(key)) {
-            if (readerNumber == 0 && key[0] == RowTables.HEADS) {
-                cache.recordRead(RowTables.getTagPrefix(key));
-            }
-            cache.reportMiss(key);
+            cache.reportMiss(key, readerNumber > 0);
         }
     }
 
@@ -293,7 +288,8 @@ public final class StoreView implements RecordReader {
                 replica.getContext().node().environment().scheduleTask(0, () -> cacheNextRecords(keys, callback));
                 return;
             }
-            int copiedBytes = rows.cache().installRow(keys.next(), loadedRows, rows.tail().getIndex());
+            int copiedBytes =
+                    rows.cache().installRow(keys.next(), loadedRows, rows.tail().getIndex());
             remainingBytes -= 4 * TailWrite.CHANGE_OVERHEAD_BYTES + copiedBytes;
         }
         callback.run();

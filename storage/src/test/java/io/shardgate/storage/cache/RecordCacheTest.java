@@ -7,6 +7,7 @@ import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
@@ -41,7 +42,12 @@ class RecordCacheTest {
             if (rows.containsKey(number) && random.nextInt(4) > 0) {
                 RowChange change = new RowChange(RowChange.Kind.APPEND, key, createFragment(random));
                 rows.compute(number, (_, row) -> Records.normalizeRow(key, Records.applyChangeToRow(row, change)));
-                cache.appendToRecord(replicaId, change, keyHash);
+                RowChange storeChange = cache.appendToRow(replicaId, change, keyHash);
+                if (storeChange != null && storeChange.kind() == RowChange.Kind.PUT) {
+                    assertThat(storeChange.value()).isEqualTo(rows.get(number));
+                }
+            } else if (rows.containsKey(number) && random.nextBoolean()) {
+                cache.putStoredPage(replicaId, key, keyHash, rows.get(number));
             } else {
                 byte[] row = rows.compute(
                         number,
@@ -64,8 +70,7 @@ class RecordCacheTest {
                 cache.putRecord(0, key, RowKey.computeHash(key), ByteBuffer.allocate(7_000));
             }
             for (int active = 0; active < Math.min(player + 1, activeCount); active++) {
-                byte[] key = createPageKey(active, 0);
-                cache.findRecord(0, key, RowKey.computeHash(key), true);
+                cache.getPolicy().recordTagUse(0, active);
             }
         }
 
@@ -73,9 +78,88 @@ class RecordCacheTest {
                 .allMatch(key -> isCached(cache.findRecord(0, key, RowKey.computeHash(key), false)));
     }
 
+    @Test
+    void compressedPageGetsEveryAppendAndIsFolded() {
+        RecordCache cache = createCache(1 << 20);
+        Random random = new Random(1);
+        byte[] key = createPageKey(0, 0);
+        long keyHash = RowKey.computeHash(key);
+        byte[] storedRow = createFragment(random);
+        byte[] expectedRow = storedRow;
+        cache.putStoredPage(0, key, keyHash, storedRow);
+
+        for (int step = 0; step < 1_000; step++) {
+            RowChange change = new RowChange(RowChange.Kind.APPEND, key, createFragment(random));
+            expectedRow = Records.normalizeRow(key, Records.applyChangeToRow(expectedRow, change));
+            storedRow = Records.applyChangeToRow(storedRow, cache.appendToRow(0, change, keyHash));
+            assertThat(Records.normalizeRow(key, storedRow)).isEqualTo(expectedRow);
+        }
+
+        assertThat(storedRow).hasSizeLessThan(5_000);
+        assertThat(cache.getDecodedBytes()).isZero();
+        assertThat(new FieldRecord(cache.findRecord(0, key, keyHash, true)).encodeRow())
+                .isEqualTo(expectedRow);
+    }
+
+    @Test
+    void playersThatAreUsedOnceDoNotEvictIdleActiveOnes() {
+        RecordCache cache = createCache(16 << 20);
+        int activeCount = 100;
+        for (int player = 0; player < 5_000; player++) {
+            usePlayer(cache, player, player < activeCount ? 2 : 1, 10);
+        }
+
+        assertThat(IntStream.range(0, 10 * activeCount).mapToObj(index -> createPageKey(index / 10, index % 10)))
+                .allMatch(key -> cache.hasRow(0, key, RowKey.computeHash(key)));
+    }
+
+    @Test
+    void hugeHashOfABusyHashTagDoesNotEvictActivePlayers() {
+        RecordCache cache = createCache(16 << 20);
+        for (int player = 1; player <= 4; player++) {
+            usePlayer(cache, player, 8, 10);
+        }
+
+        usePlayer(cache, 0, 64, 10_000);
+
+        assertThat(IntStream.range(10, 50).mapToObj(index -> createPageKey(index / 10, index % 10)))
+                .allMatch(key -> cache.hasRow(0, key, RowKey.computeHash(key)));
+    }
+
+    @Test
+    void preloadsStopWhileEvictedPlayersKeepReturning() {
+        RecordCache cache = createCache(16 << 20);
+        Random random = new Random(1);
+        usePlayer(cache, -1, 3, 0);
+        assertThat(cache.getPolicy().shouldPreload(0, -1)).isTrue();
+
+        for (int step = 0; step < 5_000; step++) {
+            usePlayer(cache, random.nextInt(500), 1, 10);
+        }
+        usePlayer(cache, -2, 3, 0);
+
+        assertThat(cache.getPolicy().shouldPreload(0, -2)).isFalse();
+    }
+
+    private static void usePlayer(RecordCache cache, int player, int useCount, int pageCount) {
+        for (int use = 0; use < useCount; use++) {
+            cache.getPolicy().recordTagUse(0, player);
+        }
+        for (int page = 0; page < pageCount; page++) {
+            byte[] key = createPageKey(player, page);
+            if (!cache.hasRow(0, key, RowKey.computeHash(key))) {
+                cache.putStoredPage(0, key, RowKey.computeHash(key), new byte[7_000]);
+            }
+        }
+    }
+
     private static RecordCache createCache(long capacityBytes) {
         return new RecordCache(
-                capacityBytes, ByteBuffer::allocateDirect, (allocation, callback) -> callback.accept(allocation.get()));
+                capacityBytes,
+                RowCodec.IDENTITY,
+                ByteBuffer::allocateDirect,
+                (allocation, callback) -> callback.accept(allocation.get()),
+                _ -> {});
     }
 
     @SuppressWarnings("ReferenceEquality")

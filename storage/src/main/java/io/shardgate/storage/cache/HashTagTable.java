@@ -6,7 +6,7 @@ import java.util.BitSet;
  * The recently used hash tags, cached or not, in a set-associative table. A new tag replaces the least used one of its set, so tags
  * that are used once replace each other. A collision of fingerprints only makes a priority inexact.
  */
-final class TagTable {
+final class HashTagTable {
     static final int NO_SLOT = -1;
 
     private static final int SET_SIZE = 4;
@@ -18,12 +18,14 @@ final class TagTable {
 
     private final int[] recordCounts;
     private final BitSet loadedSlots;
+    private final BitSet evictedSlots;
 
-    TagTable(long minSlotCount, UseClock clock) {
+    HashTagTable(long minSlotCount, UseClock clock) {
         this.clock = clock;
         counters = new long[Integer.highestOneBit(Math.clamp(2 * minSlotCount, 16 * SET_SIZE, 1 << 30))];
         recordCounts = new int[counters.length];
         loadedSlots = new BitSet(counters.length);
+        evictedSlots = new BitSet(counters.length);
     }
 
     int findSlot(long tagHash) {
@@ -46,6 +48,7 @@ final class TagTable {
         counters[leastUsedSlot] = getFingerprint(tagHash) << UseClock.COUNTER_BITS;
         recordCounts[leastUsedSlot] = 0;
         loadedSlots.clear(leastUsedSlot);
+        evictedSlots.clear(leastUsedSlot);
         return leastUsedSlot;
     }
 
@@ -71,8 +74,22 @@ final class TagTable {
         return loadedSlots.get(slot);
     }
 
-    void setLoaded(int slot, boolean isLoaded) {
-        loadedSlots.set(slot, isLoaded);
+    void markLoaded(int slot) {
+        loadedSlots.set(slot);
+    }
+
+    void markEvicted(int slot) {
+        loadedSlots.clear(slot);
+        evictedSlots.set(slot);
+    }
+
+    /** Returns whether one of the tag's records was evicted since the last call. */
+    boolean pollEviction(int slot) {
+        boolean wasEvicted = evictedSlots.get(slot);
+        if (wasEvicted) {
+            evictedSlots.clear(slot);
+        }
+        return wasEvicted;
     }
 
     private int getFirstSlot(long tagHash) {
