@@ -70,6 +70,7 @@ final class ValueCompressor implements RowCodec, AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("ByteBufferBackingArray") // The row starts at index 0 of its array.
     public ByteBuffer decodeRecord(byte[] key, byte[] storedValue) {
         if (!RowTables.hasFields(key)) {
             return ByteBuffer.wrap(decodeValue(key, storedValue));
