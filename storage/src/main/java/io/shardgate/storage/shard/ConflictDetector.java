@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import java.util.function.LongConsumer;
 import io.shardgate.core.row.LostHistory;
 import java.util.BitSet;
 import java.util.stream.LongStream;
@@ -14,6 +15,7 @@ public final class ConflictDetector {
 
     private final ShardReplica replica;
     private final LostHistory lostHistory;
+    private final LongConsumer hashConsumer = this::addHash;
     private LongStream.Builder pendingHashes = LongStream.builder();
     private int pendingHashCount;
     private BitSet overflowBits = new BitSet(0);
@@ -53,7 +55,7 @@ public final class ConflictDetector {
 
     void addWrite(TailWrite write) {
         for (int i = 0; i < write.changes.size() && !hasConflict; i++) {
-            ReadSet.visitHashes(write.changes.get(i), this::addHash);
+            ReadSet.visitHashes(write.changes.get(i), hashConsumer);
         }
     }
 

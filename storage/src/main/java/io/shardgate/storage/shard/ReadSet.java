@@ -13,6 +13,9 @@ final class ReadSet {
     private int hashCount;
     private boolean hasAllRows;
 
+    /** A bit for the low six bits of each hash, which saves most searches for a small command. */
+    private long hashBits;
+
     /** Passes {@code consumer} each hash with which a read set may cover {@code change}. */
     static void visitHashes(TailChange change, LongConsumer consumer) {
         if (!changesWithItsHead(change.key)) {
@@ -50,7 +53,7 @@ final class ReadSet {
     }
 
     boolean hasHash(long hash) {
-        return hasAllRows || Arrays.binarySearch(hashes, 0, hashCount, hash) >= 0;
+        return hasAllRows || ((hashBits & 1L << hash) != 0 && Arrays.binarySearch(hashes, 0, hashCount, hash) >= 0);
     }
 
     private static boolean changesWithItsHead(byte[] key) {
@@ -62,5 +65,6 @@ final class ReadSet {
             hashes = Arrays.copyOf(hashes, 2 * hashCount);
         }
         hashes[hashCount++] = hash;
+        hashBits |= 1L << hash;
     }
 }
