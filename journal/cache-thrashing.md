@@ -9,3 +9,5 @@ seen is still loaded whole, so the target of a move is not affected.
 
 One run each on a busy 32-core machine: 2,850 and then 3,590 operations per core-second, with whole loads at 24 to 28% of the CPU time.
 A limit on the share of prefetched pages that are evicted unused was not built, because a batch job would have turned the preload off.
+
+[cache-misses.md](cache-misses.md) describes the design that replaced this one.

@@ -1,8 +1,8 @@
 package io.shardgate.storage.shard;
 
-import java.util.function.LongConsumer;
 import io.shardgate.core.row.LostHistory;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
