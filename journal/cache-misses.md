@@ -69,6 +69,32 @@ cache's µs for each operation, and in parentheses the share of operations that 
 | By the refault share | 27 (3.5%) | 43 (10%) | 50 (23%) | 103 (46%) |
 | And decoded below 0.05% of refaults (chosen) | 25 (3.6%) | 44 (10%) | 50 (23%) | 103 (46%) |
 
+## Comparison with the releases
+
+Three alternating runs on a host with 32 cores. Two or three clusters ran at once, on separate cores and one disk.
+
+`tools/measure.py cold-shard --quick -- --warm-up 12s --duration 6s`, with verified histories, before duplicates joined their originals:
+
+| | 0.1.0 | 0.2.0 | This design |
+|---|---|---|---|
+| Failed operations | 0, 0, 0 | 199,587, 207,541, 198,941 | 0, 0, 0 |
+| Ordinary load: CPU of an operation, µs | 466, 437, 424 | 564, 614, 598 | 412, 419, 430 |
+| There, bytes read | 3,694, 2,610, 2,678 | 4,410, 4,552, 4,643 | 1,281, 1,325, 1,339 |
+| 8,000 writes/s: CPU, µs | 360, 388, 362 | 1,016, 1,100, 1,107 | 428, 411, 442 |
+| Slowest write of the move, ms | 80, 68, 83 | 10,650, 9,945, 5,476 | 156, 179, 210 |
+| The same in the next 3 s | 18, 65, 65 | 11,158, 11,919, 11,649 | **2,894, 4,123, 4,018** |
+
+On a host that withheld CPU time, with 1.4 GB and half the warm-up, this design failed 130,337, 0 and 47,617 operations. 0.1.0 was not run there.
+
+`tools/measure.py active-set --node-memory-mib 1024 -- --players 4000 --warm-up 10s --duration 7s --phase 8x,0.5x --no-verify`, in µs for each operation:
+
+| | 0.1.0 | 0.2.0 | This design, before the last row of the model's table |
+|---|---|---|---|
+| 0.5x | 80, 79, 77 | 88, 74, 69 | 104, 100, 108 |
+| 8x | 103, 121, 113 | 283, 262, 244 | 134, 117, 133 |
+
+Both points miss their goals. Caching all pages decoded while nothing refaults is meant to remove the loss at 0.5x, but only the model has measured it.
+
 ## Wrong guesses
 
 - **That preloading saves CPU time.** It only breaks even. Its gain is latency, and warm followers.
