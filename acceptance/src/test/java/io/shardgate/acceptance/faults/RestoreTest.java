@@ -98,6 +98,43 @@ class RestoreTest {
     }
 
     @Test
+    void undeclaredRestoreStopsTheGroupAndWithoutContinuityRecordsReusesNoKeyVersion(
+            @TempDir Path backupDirectory, @TempDir Path continuityDirectory) {
+        try (ClusterFixture cluster =
+                ClusterFixture.startCluster(1, 1, 1, "--continuity-directory", continuityDirectory.toString())) {
+            Path dataDirectory = cluster.getDirectory().resolve("data");
+            Runnable copyFilesBack = () -> {
+                cluster.runCommand("cluster", "down").assertSuccess();
+                runProgram("rm", "-r", dataDirectory).assertSuccess();
+                runProgram("cp", "-a", backupDirectory.resolve("data"), dataDirectory)
+                        .assertSuccess();
+            };
+            writeValue(cluster, "saved");
+            cluster.runCommand("cluster", "down").assertSuccess();
+            runProgram("cp", "-a", dataDirectory, backupDirectory).assertSuccess();
+            cluster.startAllNodes();
+            String lostToken = writeInSession(cluster, "lost");
+            Object lostVersion = sendCommand(cluster, "KEYVERSION", KEY);
+
+            copyFilesBack.run();
+            assertThat(cluster.runCommand("cluster", "up", "--detach", "--timeout", "20s")
+                            .exitCode())
+                    .isOne();
+            assertThat(cluster.waitForStatus(status -> status.get("nodes").size() == 3)
+                            .get("ready")
+                            .asBoolean())
+                    .isFalse();
+
+            copyFilesBack.run();
+            runProgram("rm", "-r", continuityDirectory).assertSuccess();
+            cluster.startAllNodes();
+
+            assertThat(readValue(cluster)).isEqualTo("saved");
+            assertWriteIsLost(cluster, lostToken, lostVersion);
+        }
+    }
+
+    @Test
     void declaredRestoreRefusesTheTokenAndKeyVersionOfALostWrite(@TempDir Path backupDirectory) {
         try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 2, "--pool", "eu=2")) {
             Path dataDirectory = cluster.getDirectory().resolve("data");
@@ -118,14 +155,7 @@ class RestoreTest {
             assertThat(readValue(cluster)).isEqualTo("saved");
             assertThatThrownBy(() -> sendCommand(cluster, "SESSION", earlierToken, "GET", KEY))
                     .hasMessageStartingWith("BADTOKEN");
-            for (int index = 0; index < 20; index++) {
-                writeValue(cluster, "new");
-                assertThat(sendCommand(cluster, "KEYVERSION", KEY)).isNotEqualTo(lostVersion);
-                assertThatThrownBy(
-                                () -> sendCommand(cluster, "SESSION", lostToken, "REQID", "stale", "SET", KEY, "stale"))
-                        .hasMessageStartingWith("BADTOKEN");
-            }
-            assertThat(readValue(cluster)).isEqualTo("new");
+            assertWriteIsLost(cluster, lostToken, lostVersion);
         }
     }
 
@@ -288,5 +318,15 @@ class RestoreTest {
         try (Jedis jedis = cluster.connectJedis(0)) {
             return jedis.get(KEY);
         }
+    }
+
+    private static void assertWriteIsLost(ClusterFixture cluster, String lostToken, Object lostVersion) {
+        for (int index = 0; index < 20; index++) {
+            writeValue(cluster, "new");
+            assertThat(sendCommand(cluster, "KEYVERSION", KEY)).isNotEqualTo(lostVersion);
+            assertThatThrownBy(() -> sendCommand(cluster, "SESSION", lostToken, "REQID", "stale", "SET", KEY, "stale"))
+                    .hasMessageStartingWith("BADTOKEN");
+        }
+        assertThat(readValue(cluster)).isEqualTo("new");
     }
 }
