@@ -29,9 +29,11 @@ The dispatcher repeats an ordered request with one ID. Its wait ends in these wa
   version lacked that, and refused a read directly after a successful `group recover`.
 - **A sent write** gets `TIMEOUT` and blocks its slot (`WriteResolver`). The cancellation is a write without effect under the same ID, which
   nodes of 0.2.0 execute too. A resend that gets `NO_SPACE` or `BAD_TOKEN` takes the same path, because it would otherwise wait for an operator.
-- **Skipped writes** (`SkippedWrites`) cover the input up to a byte offset, which includes the socket's receive buffer. Extending that offset at
-  each skipped write was rejected, because a busy connection would never recover.
-- **A closed connection** without progress for a request timeout sends nothing further.
+- **Skipped writes** (`SkippedWrites`) cover the input up to a byte offset, which includes the socket's receive buffer. At first a
+  skipped write covered nothing itself, so that a busy connection would always recover. An unlock then ran while the error of its save was
+  unsent. It now covers the input read so far; a slot that always has a write outstanding stays refused until it has none.
+- **A closed connection** without progress for a request timeout sends nothing further. The first version missed the wait for input
+  credit, so an old save overwrote a newer one 20 s after the close.
 
 Each retry of a client had hidden a way to wait forever. A write that a responsive primary does not answer is now sent again. A write that the
 primary has returned three times for a stall is sent without that check. A move's throttle now admits a plain write after 3 s, like any other.

@@ -161,6 +161,11 @@ public final class ClientConnection {
         pipeline.limitSkippedWrites();
     }
 
+    /** Reports that the next command has waited for memory since {@code startNanos}. */
+    public void handleInputWait(long startNanos) {
+        pipeline.getStallGuard().recordInputWait(startNanos);
+    }
+
     /** Reports that the client has closed its side. Commands that it sent before may still follow. */
     public void handleClientShutdown() {
         pipeline.getStallGuard().recordClientClose();

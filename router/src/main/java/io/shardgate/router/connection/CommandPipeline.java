@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
@@ -30,6 +31,10 @@ final class CommandPipeline {
 
     /** After a larger reply, the next command on the key starts alone, because its reply may be as large. */
     private static final int MAX_BATCHED_REPLY_BYTES = 16 << 10;
+
+    private static final CallResult BEHIND_EXPIRED_WRITE = CallResult.createError(
+            CallResult.Status.CLUSTERDOWN,
+            "not executed, because the request ID of an earlier write on its slot expired while it waited");
 
     private final Router router;
     private final ClientChannel channel;
@@ -147,7 +152,9 @@ final class CommandPipeline {
             return;
         }
         skippedWrites.handleSentReplies(
-                nextIndex, () -> channel.hasUnparsedInput() ? channel.estimateArrivedBytes() : 0);
+                nextIndex,
+                channel.hasUnparsedInput() ? channel.getReceivedBytes() : 0,
+                () -> channel.hasUnparsedInput() ? channel.estimateArrivedBytes() : 0);
         PendingCommand oldest = replies.findOldestUnanswered();
         if (oldest != null) {
             skippedWrites.removeCausesBefore(oldest.index, oldest.inputStartOffset);
@@ -171,10 +178,8 @@ final class CommandPipeline {
     /** Adds the {@code error} of a command that a fault has skipped before its slots were known. */
     void addSkippedCommand(CallResult error, boolean isResp3) {
         PendingCommand command = new PendingCommand(NO_SLOTS, false, isResp3);
-        if (findErrorForAllSlots() == null) {
-            skippedWrites.addCause(command, SkippedWrites.ALL_SLOTS, error);
-        }
         enqueueCommand(command);
+        skippedWrites.addCause(command, SkippedWrites.ALL_SLOTS, error);
         replies.storeReply(command, null, error.reply());
         advancePipeline();
     }
@@ -187,10 +192,9 @@ final class CommandPipeline {
 
     /** Adds a data command. One without slots, a scan, runs after all earlier and before all later ones. */
     void addCommand(PendingCommand command, long requestBytes, Consumer<PendingCommand> action) {
-        CallResult error = command.isWrite ? findErrorForAllSlots() : null;
-        if (error != null) {
-            addReply(error.reply(), command.isResp3);
-            return;
+        command.error = command.isWrite ? findErrorForAllSlots() : null;
+        if (command.error != null) {
+            command.batchableCommand = null;
         }
         command.action = action;
         command.deadlineNanos = deadlines.computeDeadlineNanos();
@@ -216,7 +220,8 @@ final class CommandPipeline {
     /** Ends {@code command} with {@code reply}, because its request, or one that it depends on, has ended in {@code error}. */
     void failCommand(PendingCommand command, CallResult error, byte[] reply) {
         CallResult successorError = switch (error.status()) {
-            case EXECUTED, DUPLICATE, BADTOKEN -> null;
+            case EXECUTED, DUPLICATE -> hasExpiredInStall(command, reply) ? BEHIND_EXPIRED_WRITE : null;
+            case BADTOKEN -> null;
             case NOSPACE, CLUSTERDOWN, DROPPED -> error;
             case TRYAGAIN ->
                 throw new IllegalStateException("the ordered command at index=" + command.index + " got TRYAGAIN");
@@ -269,6 +274,10 @@ final class CommandPipeline {
         resumeCommands();
     }
 
+    private boolean hasExpiredInStall(PendingCommand command, byte[] reply) {
+        return stallGuard.hasWaitedThroughStall(command.inputEndOffset) && RequestIds.findTimeRefusal(reply) != null;
+    }
+
     private void enqueueCommand(PendingCommand command) {
         command.index = nextIndex++;
         command.inputStartOffset = nextInputOffset;
@@ -316,16 +325,17 @@ final class CommandPipeline {
         while (!readyCommands.isEmpty() && (isClosed() || channel.isWritable())) {
             outputWait.setWaiting(false);
             PendingCommand command = readyCommands.element();
-            if (command.isPlainWrite() && stallGuard.shouldDelayWrites()) {
+            if ((command.isPlainWrite() || stallGuard.isInputOverdue()) && stallGuard.shouldDelayWrites()) {
                 return;
             }
             readyCommands.remove();
             waitingCount--;
             command.startNanos = router.getEnvironment().getNanoTime();
-            CallResult error = command.isWrite
+            CallResult error = command.isWrite && command.error == null
                     ? skippedWrites.findError(command.slots[0], command.index, command.inputStartOffset)
-                    : null;
+                    : command.error;
             if (error != null) {
+                skippedWrites.addCause(command, command.slots[0], error);
                 finishCommand(command, null, error.reply());
             } else {
                 Objects.requireNonNull(command.action).accept(command);

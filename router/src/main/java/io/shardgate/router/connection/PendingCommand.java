@@ -58,7 +58,7 @@ final class PendingCommand {
 
     private @Nullable List<PendingCommand> successors;
 
-    /** Set if the command has failed. */
+    /** Set if the command has failed, or must not start. */
     @Nullable
     CallResult error;
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,16 +13,19 @@ import org.jspecify.annotations.Nullable;
  * Keeps a connection's writes from running behind one that a fault has skipped. That covers all input on its slot that had begun to
  * arrive when its error was sent. Later input may be the client's reaction to the error, so it runs.
  *
- * <p>A write that is skipped for this reason covers no further input. Otherwise a connection that is never idle would never recover.
+ * <p>A write that is skipped for this reason is a cause too. It covers only the input that the router has read, beyond what its own cause
+ * covers. With the whole receive buffer, it would also cover its retry, and a connection that is never idle would never recover.
  */
 final class SkippedWrites {
     /** A failed command. Both limits are infinite until its error has been sent. */
     static final class Cause {
         private final CallResult error;
+        private final @Nullable Cause firstCause;
         private long commandIndexLimit = Long.MAX_VALUE;
         private long inputOffsetLimit = Long.MAX_VALUE;
 
-        private Cause(CallResult error) {
+        private Cause(CallResult error, @Nullable Cause firstCause) {
+            this.firstCause = firstCause;
             this.error = error;
         }
 
@@ -38,7 +42,11 @@ final class SkippedWrites {
 
     /** Makes the writes on {@code slot} that follow {@code command} end with {@code error}. */
     void addCause(PendingCommand command, int slot, CallResult error) {
-        command.skipCause = new Cause(error);
+        Cause earlier = causesBySlot.get(slot);
+        Cause firstCause = earlier != null && earlier.coversInput(command.index, command.inputStartOffset)
+                ? Objects.requireNonNullElse(earlier.firstCause, earlier)
+                : null;
+        command.skipCause = new Cause(error, firstCause);
         causesBySlot.put(slot, command.skipCause);
     }
 
@@ -59,10 +67,12 @@ final class SkippedWrites {
     }
 
     /** Reports that the written replies have reached the socket. The limits describe the input that had arrived by then. */
-    void handleSentReplies(long commandIndexLimit, LongSupplier inputOffsetLimit) {
+    void handleSentReplies(long commandIndexLimit, long readBytes, LongSupplier arrivedBytes) {
         for (Cause cause : writtenCauses) {
             cause.commandIndexLimit = commandIndexLimit;
-            cause.inputOffsetLimit = inputOffsetLimit.getAsLong();
+            cause.inputOffsetLimit = cause.firstCause == null
+                    ? arrivedBytes.getAsLong()
+                    : Math.max(readBytes, cause.firstCause.inputOffsetLimit);
         }
         writtenCauses.clear();
     }

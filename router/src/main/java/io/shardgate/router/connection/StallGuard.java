@@ -49,6 +49,7 @@ final class StallGuard implements StallObserver {
     private boolean hasInputFromAcceptQueue;
     private boolean isClientClosed;
     private boolean isAbandoned;
+    private boolean isInputOverdue;
     private long lastCompletionNanos;
 
     /** {@code decisionListener} runs when a {@link Decision#WAIT} ends. */
@@ -88,6 +89,20 @@ final class StallGuard implements StallObserver {
         isAbandoned = true;
     }
 
+    /** Reports that the command about to be decoded has waited for memory since {@code startNanos}. A close may be directly behind it. */
+    void recordInputWait(long startNanos) {
+        if (environment.getNanoTime() - startNanos >= StallDetector.MIN_STALL_NANOS) {
+            isInputOverdue |= lacksProgress(startNanos);
+            markInputStalled();
+            startChecks(REQUEST_STALL_CHECK_COUNT);
+        }
+    }
+
+    /** Returns whether a close behind the input would abandon the connection. */
+    boolean isInputOverdue() {
+        return isInputOverdue;
+    }
+
     /** Reports the result of a command that started at {@code startNanos}. */
     void recordCompletion(long startNanos) {
         long nowNanos = environment.getNanoTime();
@@ -104,11 +119,13 @@ final class StallGuard implements StallObserver {
 
     @Override
     public boolean isAbandoned(long startNanos) {
-        if (isClientClosed && !isAbandoned) {
-            long nowNanos = environment.getNanoTime();
-            isAbandoned = Math.min(nowNanos - startNanos, nowNanos - lastCompletionNanos) >= requestTimeoutNanos;
-        }
+        isAbandoned |= isClientClosed && (isInputOverdue || lacksProgress(startNanos));
         return isAbandoned;
+    }
+
+    private boolean lacksProgress(long startNanos) {
+        long nowNanos = environment.getNanoTime();
+        return Math.min(nowNanos - startNanos, nowNanos - lastCompletionNanos) >= requestTimeoutNanos;
     }
 
     @Override
@@ -185,6 +202,7 @@ final class StallGuard implements StallObserver {
             scheduleCheck();
         }
         if (wasWaiting && !shouldDelayWrites()) {
+            isInputOverdue &= isClientClosed;
             decisionListener.run();
         }
     }

@@ -11,6 +11,7 @@ import io.shardgate.router.connection.OutputWait;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.Priority;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Queues the input of one connection, and passes its commands on as far as the connection has credit for them. */
@@ -51,6 +52,9 @@ final class RequestReader {
     private long parsedBytes;
     private long commandCount;
     private long iterationBytes;
+
+    /** When the next command first lacked credit. */
+    private OptionalLong creditWaitStartNanos = OptionalLong.empty();
 
     /** The credit for the incomplete request and the open transaction. */
     private long reservedBytes;
@@ -133,7 +137,14 @@ final class RequestReader {
     }
 
     boolean canParseInput() {
-        return !buffers.isEmpty() && workerRequestBytes == 0 && connection.isAcceptingCommands() && reserveCredit();
+        if (buffers.isEmpty() || workerRequestBytes > 0 || !connection.isAcceptingCommands()) {
+            return false;
+        }
+        boolean hasCredit = reserveCredit();
+        if (!hasCredit && creditWaitStartNanos.isEmpty()) {
+            creditWaitStartNanos = OptionalLong.of(environment.getNanoTime());
+        }
+        return hasCredit;
     }
 
     void parseInput() {
@@ -142,6 +153,10 @@ final class RequestReader {
             try {
                 byte[][] arguments = parseRequest(buffers.element());
                 commandCount += arguments == null ? 0 : 1;
+                if (arguments != null && creditWaitStartNanos.isPresent()) {
+                    connection.handleInputWait(creditWaitStartNanos.getAsLong());
+                    creditWaitStartNanos = OptionalLong.empty();
+                }
                 if (!connection.isAuthenticated() && exceedsUnauthenticatedLimits()) {
                     connection.refuseClient(
                             parser.discardRequest(EXCESS_INPUT_ERROR).getMessage());

@@ -228,6 +228,7 @@ class PipelineFailureTest {
                         .toList()) {
                     assertThat(line).as("seed=%d", seed).startsWith(++replyCount > errorOffset ? "+OK" : "-NOSPACE");
                     successCount += line.equals("+OK") ? 1 : 0;
+                    errorOffset = line.equals("+OK") ? errorOffset : writer.getReceivedBytes();
                 }
             }
         }

@@ -152,6 +152,34 @@ class ShardOutageTest {
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET a 1");
     }
 
+    @Test
+    void doesNotUnlockWhileTheErrorOfASkippedSaveIsUnsent() {
+        fixture.reportOutageForMillis(2_000);
+        assertThat(client.sendCommands("SET {b}:position 1", "GET a", SAVE)).matches("-CLUSTERDOWN .*\r\n");
+        markResponsive("a1");
+        fixture.sendReply(
+                fixture.takeRequests().stream()
+                        .filter(request -> request.message().shardId() == 0)
+                        .toList()
+                        .getLast(),
+                "+none\r\n",
+                1);
+
+        client.sendCommands(UNLOCK, "SET c 1");
+
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET c 1");
+    }
+
+    @Test
+    void doesNotUnlockBehindASaveWhoseRequestIdExpiredWhileItWaited() {
+        client.sendCommands("SESSION NEW REQID save-1 " + SAVE, UNLOCK);
+        var save = fixture.takeOnlyRequest();
+        fixture.environment.advanceMillis(45_000);
+        fixture.sendReply(save, "-REQIDEXPIRED the request ID is too old\r\n", 1);
+
+        assertThat(client.takeOutput()).matches("-REQIDEXPIRED .*\r\n-CLUSTERDOWN .*\r\n");
+    }
+
     private void enableOrderedTimeout() {
         fixture = new RouterFixture(fixture.router.getSettings().withOrderedTimeout(300));
         client = new RecordingClient(fixture.router);

@@ -24,9 +24,7 @@ class TransactionMemoryTest {
         try (ServerFixture fixture = new ServerFixture(settings, null, 20_000)) {
             fixture.publishReplyingGroup(":1\r\n".getBytes(ISO_8859_1));
             Socket client = fixture.connectClient();
-            CreditAccount holder = new ManualOwner(fixture.server.getPool()).account;
-            holder.addBytes(BUDGET_BYTES);
-            holder.settleCredit();
+            CreditAccount holder = ManualOwner.exhaustPool(fixture.server.getPool());
             String saves = ("SET {p}:save " + "x".repeat(50_000) + "\r\n").repeat(SAVE_COUNT);
             FutureTask<Boolean> upload = new FutureTask<>(() -> {
                 client.getOutputStream().write(("MULTI\r\n" + saves + "EXEC\r\nDEL {p}:lock\r\n").getBytes(ISO_8859_1));
@@ -35,8 +33,8 @@ class TransactionMemoryTest {
             Thread.startVirtualThread(upload);
             Thread.sleep(300);
 
-            holder.addBytes(-BUDGET_BYTES);
-            holder.settleCredit();
+            assertThat(fixture.answeredWriteCount).hasValue(0);
+            holder.closeAccount();
 
             BufferedReader replies = new BufferedReader(new InputStreamReader(client.getInputStream(), ISO_8859_1));
             assertThat(replies.lines().limit(SAVE_COUNT + 3).filter(line -> !line.equals("+QUEUED")))

@@ -95,7 +95,7 @@ final class OrderedWriter implements ClientChannel {
                 checkInvariant(!reply.hasErrorPrefix("TRYAGAIN"), "a write got " + reply);
                 context.coverage()
                         .countEvent("client.orderedWriter." + reply.getText().split(" ", 2)[0]);
-                skippedIndexLimit = replies.size() < skippedIndexLimit ? skippedIndexLimit : sentCount;
+                skippedIndexLimit = sentCount;
             }
             replies.add(reply);
             firstIndependentIndexes.add(skippedIndexLimit);

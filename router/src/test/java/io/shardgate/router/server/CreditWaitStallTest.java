@@ -1,0 +1,58 @@
+package io.shardgate.router.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.ManualOwner;
+import io.shardgate.router.memory.Priority;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Objects;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CreditWaitStallTest {
+    private static final int BUDGET_BYTES = 4 << 20;
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', true, -ERR",
+        "'SESSION NEW REQID save-1 ', true, -ERR",
+        "'', false, +OK",
+        "'SESSION NEW REQID save-1 ', false, *2"
+    })
+    void writeThatWaitedForMemoryRunsUnlessItsClientHasClosed(String prefix, boolean isClosed, String expectedPrefix)
+            throws Exception {
+        var settings = new RespServerSettings(10, BUDGET_BYTES, Duration.ofMinutes(10));
+        try (ServerFixture fixture = new ServerFixture(settings, null, 500)) {
+            fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+            Socket client = fixture.connectClient();
+            BufferedReader replies = new BufferedReader(new InputStreamReader(client.getInputStream(), ISO_8859_1));
+            client.getOutputStream().write("SET save first\r\n".getBytes(ISO_8859_1));
+            assertThat(replies.readLine()).isEqualTo("+OK");
+            CreditAccount holder = new ManualOwner(fixture.server.getPool()).account;
+            assertThat(holder.reserveBytes(BUDGET_BYTES / 4 * 3, Priority.REQUIRED))
+                    .isTrue();
+            assertThat(holder.reserveBytes(BUDGET_BYTES / 4, Priority.REQUIRED)).isTrue();
+            client.getOutputStream()
+                    .write(("PING\r\n" + prefix + "SET save " + "x".repeat(30_000) + "\r\n").getBytes(ISO_8859_1));
+            assertThat(replies.readLine()).isEqualTo("+PONG");
+            if (isClosed) {
+                client.shutdownOutput();
+            }
+            Thread.sleep(1_500);
+
+            assertThat(fixture.answeredWriteCount).hasValue(1);
+            holder.closeAccount();
+
+            assertThat(Objects.requireNonNullElse(replies.readLine(), "-ERR closed"))
+                    .startsWith(expectedPrefix);
+            assertThat(fixture.answeredWriteCount).hasValue(isClosed ? 1 : 2);
+        }
+    }
+}
