@@ -10,6 +10,8 @@ import io.shardgate.router.RouterFixture;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
+import io.shardgate.router.memory.Priority;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -153,6 +155,31 @@ class MemoryLimitTest {
         client.sendCommands("GET {a}:inventory");
 
         assertThat(fixture.takeRequests()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("the requests for the healthy group")
+    void writesThatWaitForAPausedGroupLeaveCreditForAnotherGroup() {
+        client.sendCommands("GET {a}:inventory");
+        fixture.sendReply(fixture.takeOnlyRequest(), LARGE_REPLY, 1);
+        String save = "SET {b}:save " + "x".repeat(250_000);
+        for (int index = 0; index < 100; index++) {
+            RecordingClient writer = new RecordingClient(fixture.router, pool);
+            if (writer.owner.account.ensureCredit(save.length(), Priority.REQUIRED)) {
+                writer.sendCommands(save);
+                writer.serviceConnection();
+            }
+        }
+        fixture.takeRequests();
+        client.serviceConnection();
+
+        client.sendCommands("GET {a}:inventory");
+        fixture.environment.advanceMillis(50);
+        client.serviceConnection();
+
+        assertThat(fixture.takeRequests())
+                .as("the requests for the healthy group")
+                .hasSize(1);
     }
 
     @ParameterizedTest

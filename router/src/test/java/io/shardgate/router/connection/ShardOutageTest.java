@@ -11,6 +11,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two ends of an ordered command's wait: a reported outage of its shard, and {@code --ordered-timeout}. */
 class ShardOutageTest {
@@ -178,6 +179,26 @@ class ShardOutageTest {
         fixture.sendReply(save, "-REQIDEXPIRED the request ID is too old\r\n", 1);
 
         assertThat(client.takeOutput()).matches("-REQIDEXPIRED .*\r\n-CLUSTERDOWN .*\r\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOSPACE", "CLUSTERDOWN"})
+    void refusedTransactionOfSaveAndUnlockSendsNoUnlockAlone(String errorCode) {
+        String transaction = "TXN 3 " + SAVE + " 2 " + UNLOCK;
+        boolean isDown = errorCode.equals("CLUSTERDOWN");
+        fixture.reportOutageForMillis(isDown ? 2_000 : 0);
+        String output = client.sendCommands(transaction);
+        if (isDown) {
+            endOutage();
+        } else {
+            var request = fixture.takeOnlyRequest();
+            assertThat(formatCommand(request)).isEqualTo(transaction);
+            fixture.sendRefusal(request, RefusalReason.NO_SPACE);
+        }
+        fixture.environment.advanceMillis(5_000);
+
+        assertThat(output + client.takeOutput()).matches("-" + errorCode + " .*\r\n");
+        assertThat(fixture.takeRequests()).isEmpty();
     }
 
     private void enableOrderedTimeout() {
