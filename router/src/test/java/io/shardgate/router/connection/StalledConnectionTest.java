@@ -7,6 +7,7 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,6 +217,21 @@ class StalledConnectionTest {
         client.connection.handleClose();
 
         assertThat(client.isClosed).isTrue();
+    }
+
+    /** The input stays paused while the connection has no credit for reading ahead. */
+    @Test
+    @ExpectedFailure("the writes ahead of the close")
+    void sendsNoOverdueWriteBeforeReadingTheCloseBehindIt() {
+        client.queueCommands("SESSION NEW REQID save-1 SET b old");
+        client.isInputPaused = true;
+        long startNanos = fixture.environment.getNanoTime();
+        fixture.environment.advanceMillis(20_000);
+        client.connection.handleInputWait(startNanos);
+        client.parseQueuedCommands();
+        closeAfterMillis(2_000);
+
+        assertThat(fixture.takeRequests()).as("the writes ahead of the close").isEmpty();
     }
 
     private void closeAfterMillis(long delayMillis) {
