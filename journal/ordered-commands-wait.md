@@ -31,7 +31,8 @@ The dispatcher repeats an ordered request with one ID. Its wait ends in these wa
   nodes of 0.2.0 execute too. A resend that gets `NO_SPACE` or `BAD_TOKEN` takes the same path, because it would otherwise wait for an operator.
 - **Skipped writes** (`SkippedWrites`) cover the input up to a byte offset, which includes the socket's receive buffer. At first a
   skipped write covered nothing itself, so that a busy connection would always recover. An unlock then ran while the error of its save was
-  unsent. It now covers the input read so far; a slot that always has a write outstanding stays refused until it has none.
+  unsent. When every skipped write covered further input, a slot written every 5 ms still refused 835 of 835 writes 8 to 13 s after the
+  outage. Now only the writes that the first error covers do so.
 - **A closed connection** without progress for a request timeout sends nothing further. The first version missed the wait for input
   credit, so an old save overwrote a newer one 20 s after the close.
 

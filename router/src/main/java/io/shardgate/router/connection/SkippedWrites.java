@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a connection's writes from running behind one that a fault has skipped. That covers all input on its slot that had begun to
  * arrive when its error was sent. Later input may be the client's reaction to the error, so it runs.
  *
- * <p>A write that is skipped for this reason is a cause too. It covers only the input that the router has read, beyond what its own cause
- * covers. With the whole receive buffer, it would also cover its retry, and a connection that is never idle would never recover.
+ * <p>A write that the first cause covers is a cause too, for the input that the router has read when its own error is sent. The chain
+ * ends there, because a slot that always has a write outstanding would otherwise never recover.
  */
 final class SkippedWrites {
     /** A failed command. Both limits are infinite until its error has been sent. */
@@ -46,6 +46,9 @@ final class SkippedWrites {
         Cause firstCause = earlier != null && earlier.coversInput(command.index, command.inputStartOffset)
                 ? Objects.requireNonNullElse(earlier.firstCause, earlier)
                 : null;
+        if (firstCause != null && !firstCause.coversInput(command.index, command.inputStartOffset)) {
+            return;
+        }
         command.skipCause = new Cause(error, firstCause);
         causesBySlot.put(slot, command.skipCause);
     }

@@ -198,6 +198,7 @@ class PipelineFailureTest {
             RouterFixture seedFixture = new RouterFixture();
             RecordingClient writer = new RecordingClient(seedFixture.router);
             long errorOffset = 0;
+            long firstErrorOffset = 0;
             long replyCount = 0;
             for (int stepIndex = 0; stepIndex < 200; stepIndex++) {
                 switch (random.nextInt(8)) {
@@ -216,6 +217,7 @@ class PipelineFailureTest {
                             } else if (random.nextInt(4) == 0) {
                                 seedFixture.sendRefusal(request, NO_SPACE);
                                 errorOffset = writer.getReceivedBytes();
+                                firstErrorOffset = errorOffset;
                             } else {
                                 seedFixture.sendReply(request, OK, 1);
                             }
@@ -228,7 +230,7 @@ class PipelineFailureTest {
                         .toList()) {
                     assertThat(line).as("seed=%d", seed).startsWith(++replyCount > errorOffset ? "+OK" : "-NOSPACE");
                     successCount += line.equals("+OK") ? 1 : 0;
-                    errorOffset = line.equals("+OK") ? errorOffset : writer.getReceivedBytes();
+                    errorOffset = replyCount > firstErrorOffset ? errorOffset : writer.getReceivedBytes();
                 }
             }
         }
@@ -267,5 +269,19 @@ class PipelineFailureTest {
         assertThat(client.sendCommands((commands + ",SET b 1,EXEC").split(",", -1)))
                 .contains("-EXECABORT");
         assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @Test
+    void slotRecoversAlthoughOneOfItsErrorsIsAlwaysUnsent() {
+        client.sendCommands(SAVE, "GET a", SAVE);
+        var requests = fixture.takeRequests();
+        fixture.sendRefusal(requests.getFirst(), NO_SPACE);
+        client.sendCommands("GET c", SAVE);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("GET c");
+        fixture.sendReply(requests.getLast(), OK, 1);
+
+        client.sendCommands(SAVE);
+
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(SAVE);
     }
 }

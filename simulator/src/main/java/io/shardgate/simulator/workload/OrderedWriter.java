@@ -41,6 +41,7 @@ final class OrderedWriter implements ClientChannel {
 
     private @Nullable ClientConnection connection;
     private @Nullable SimulatedProcess process;
+    private int firstCauseIndexLimit;
     private int skippedIndexLimit;
     private int sentCount;
     private boolean isStopped;
@@ -95,7 +96,12 @@ final class OrderedWriter implements ClientChannel {
                 checkInvariant(!reply.hasErrorPrefix("TRYAGAIN"), "a write got " + reply);
                 context.coverage()
                         .countEvent("client.orderedWriter." + reply.getText().split(" ", 2)[0]);
-                skippedIndexLimit = sentCount;
+                if (replies.size() >= skippedIndexLimit) {
+                    firstCauseIndexLimit = sentCount;
+                }
+                if (replies.size() < firstCauseIndexLimit) {
+                    skippedIndexLimit = sentCount;
+                }
             }
             replies.add(reply);
             firstIndependentIndexes.add(skippedIndexLimit);
