@@ -49,3 +49,9 @@ The last row cannot converge with six replicas on this disk. It was measured wit
 
 **Not built.** No throttle at all for an ordinary move would be simpler, but a job that writes large values in a closed loop could then prevent every move.
 Repeating the copy instead of replaying the log would write each byte once and combine overwrites, but compactions replace the files meanwhile.
+
+## Open
+
+These changes are not shown to fix `large-write-moves`. In one further pair, 0.2.0 failed 625,567 operations in a run of 139 s, and commit 3c8098d8 was
+stopped after 190 s without a report. Whether its move was waiting or its writes were failing is unknown. In earlier runs the primaries changed repeatedly. The
+likely reason is that only a primary's workers wait for cache misses, which the coordinator takes for a slow member.

@@ -77,3 +77,8 @@ of all three members must need no operator, so that is a limit, and a second vol
 One flipped bit in a state file made a member blank (`damaged-file-at-a-power-loss.md`). Two copies inside one file would need no further sync, but
 would not survive a truncated or lost file, and 0.2.0 could not name the format level of such a directory. Each state file therefore has a second
 file from level 4, at the cost of one more sync for each write. Writes of clients do not wait for state files.
+
+## A group's phase and pure admission
+
+Commit 65d570aa gives a group one sealed `GroupPhase`, decides admission without side effects, and admits the disk that is refused after two
+rollbacks of the metadata. It is in the history, but its changes are not in the tree: it has passed only its own tests, and its mutant has not run.

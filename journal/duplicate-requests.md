@@ -24,3 +24,14 @@ its deadline. One run counted 305,600 `EXPIRED` refusals and no `OVERLOADED`, wh
 ## Results
 
 In the simulator, five attempts of a cold write or of a slow read cause one execution. The gains of the joins and of the earlier refusals were not measured separately.
+
+`tools/measure.py overload -- --write-share 1 --warm-up 2s` ran once on each version, on a 32-core VM with the group on one core. Both histories passed `verify`.
+
+| | 0.2.0 | Commit 3c8098d8 |
+|---|---|---|
+| Capacity, purchases/s | 12,300 | 13,700 |
+| Resends in 10 s at 60% of it | 122,621 | 5 |
+| Goodput in each 2 s at three times it, % | 17, 31, 18, 23, 25 | 70, 85, 97, 33, 88 |
+| Failed operations from 2 s after the burst | 21,117 | 3,827 |
+
+The goals of 80% and of a recovery within 2 s are missed. The causes of the one low interval and of the later failures were not traced.

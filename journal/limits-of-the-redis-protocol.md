@@ -52,3 +52,7 @@ the primary is down, or every error waits for all three members, so that one pau
 Valkey has no tokens to compare with.
 
 **Safe way.** Continue with the error's token, or with `NEW`. The Java client does. `ErrorSequenceTest` tests it.
+
+## Review
+
+A model that had not written these arguments tried to refute them. It accepted the first two. The third is no proof, so that case remains a known issue.
