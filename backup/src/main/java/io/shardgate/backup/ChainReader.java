@@ -32,7 +32,8 @@ public record ChainReader(ClusterArchive archive, ShardChain chain) {
                 : selectSlices(archive.listSegments(chain.shardId(), previousSequence), previousSequence);
     }
 
-    private List<SegmentSlice> selectSlices(List<SegmentName> segments, long previousSequence) throws IOException {
+    /** Like {@link #listSlices}, from {@code segments} that were listed earlier. */
+    public List<SegmentSlice> selectSlices(List<SegmentName> segments, long previousSequence) throws IOException {
         List<SegmentSlice> slices = new ArrayList<>();
         long sequence = chain.skipLostRanges(previousSequence);
         long gapEnd = chain.sequence();

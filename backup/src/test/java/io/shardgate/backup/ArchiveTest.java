@@ -100,6 +100,38 @@ class ArchiveTest {
     }
 
     @Test
+    void feedAnnouncesUnarchivedAndUndoneWrites() throws IOException {
+        writeSegment(0, 2);
+        writeSegment(5, 7);
+        writeSegment(100, 101);
+        for (ShardChain chain : List.of(
+                writeChain(0, 0),
+                writeChain(1, 2),
+                writeChain(5, 7),
+                writeChain(100, 101, SequenceRange.createRestartRange(6, 100)))) {
+            writePoint(1_000, chain);
+        }
+        List<String> events = new ArrayList<>();
+        WriteFeed feed =
+                new WriteFeed(archive, archive.readPoint(archive.listPoints().getFirst()), new WriteFeed.Listener() {
+                    @Override
+                    public void handleWrite(PointName point, ShardChain chain, ArchivedWrite write) {
+                        events.add(Long.toString(write.sequence()));
+                    }
+
+                    @Override
+                    public void handleGap(
+                            PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
+                        events.add((isLost ? "lost " : "gap ") + (previousSequence + 1) + ".." + lastSequence);
+                    }
+                });
+        for (PointName name : archive.listPoints()) {
+            feed.readChain(name, archive.readPoint(name).shards().getFirst());
+        }
+        assertThat(events).containsExactly("1", "2", "gap 3..5", "6", "7", "lost 7..7", "101");
+    }
+
+    @Test
     void clockStepExpiresNothing() throws IOException {
         writePoint(1_000, writeChain(1, 1));
         writePoint(2_000, writeChain(2, 2));

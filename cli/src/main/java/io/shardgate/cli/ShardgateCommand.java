@@ -4,6 +4,7 @@ import io.shardgate.bench.ByteSize;
 import io.shardgate.cli.admin.BackupCommand;
 import io.shardgate.cli.admin.BalancerCommand;
 import io.shardgate.cli.admin.BenchCommands;
+import io.shardgate.cli.admin.ChangesCommand;
 import io.shardgate.cli.admin.ClusterCommand;
 import io.shardgate.cli.admin.FaultCommand;
 import io.shardgate.cli.admin.GroupCommand;
@@ -63,6 +64,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             NodeCommand.class,
             ShardCommand.class,
             BackupCommand.class,
+            ChangesCommand.class,
             FaultCommand.class,
             BenchCommands.ClusterBenchCommand.class,
             BenchCommands.ClusterVerifyCommand.class,

@@ -1,7 +1,11 @@
 package io.shardgate.commands;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.commands.keyspace.ChangeDecoder;
+import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.core.row.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +60,25 @@ class EngineModelTest {
                 if (reply.startsWith("*2 :1")) {
                     assertThat(reply).endsWith(shard.runLine(read));
                 }
+            }
+        }
+    }
+
+    @Property(tries = 300, seed = "1")
+    void decodedChangesGiveTheKeys(
+            @ForAll("generateTransactions") List<List<String>> transactions, @ForAll boolean hasTinyPages) {
+        InMemoryShard shard = hasTinyPages ? new InMemoryShard().useLimits(40, 256) : new InMemoryShard();
+        ChangeDecoder decoder = new ChangeDecoder(_ -> null);
+        Model replayed = new Model();
+        shard.entryListener =
+                changes -> decoder.decodeEntry(shard.sequence + 1, changes).forEach(replayed::applyChange);
+        for (List<String> steps : transactions) {
+            shard.runTxn(steps.toArray(String[]::new));
+            Model read = new Model();
+            TagContent.readKeys(shard, new byte[] {'t'}).forEach(read::applyChange);
+            for (String key : KEYS) {
+                assertSameValue(shard, replayed, key);
+                assertSameValue(shard, read, key);
             }
         }
     }
@@ -119,6 +142,24 @@ class EngineModelTest {
     private static final class Model {
         final Map<String, String> strings = new TreeMap<>();
         final Map<String, Map<String, String>> hashes = new TreeMap<>();
+
+        void applyChange(KeyChange change) {
+            String key = new String(change.key(), ISO_8859_1);
+            strings.remove(key);
+            Map<String, String> formerFields = hashes.remove(key);
+            if (change instanceof KeyChange.StringValue string) {
+                strings.put(key, new String(string.value(), ISO_8859_1));
+            } else if (change instanceof KeyChange.HashFields hash) {
+                hashes.put(key, hash.isWhole() ? new HashMap<>() : formerFields);
+                hash.fields()
+                        .forEach(field -> hashes.get(key)
+                                .compute(
+                                        new String(field.name(), ISO_8859_1),
+                                        (_, _) -> field.kind() == Field.Kind.DELETION
+                                                ? null
+                                                : new String(field.value(), ISO_8859_1)));
+            }
+        }
 
         Model copyModel() {
             Model copy = new Model();

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A shard in a sorted map. It fails a test that reads or writes a discarded range. */
@@ -35,6 +36,7 @@ final class InMemoryShard implements RecordReader {
     int scanCount;
     long peakUsedBytes;
     Runnable lookupListener = () -> {};
+    Consumer<List<RowChange>> entryListener = _ -> {};
     /** The bytes of keys and values in the last entry. */
     int lastEntryBytes;
 
@@ -169,6 +171,7 @@ final class InMemoryShard implements RecordReader {
     }
 
     void applyEntry(List<RowChange> changes) {
+        entryListener.accept(changes);
         if (changes.isEmpty()) {
             return;
         }

@@ -1,5 +1,7 @@
 package io.shardgate.backup.format;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -31,6 +33,12 @@ public record PointName(long number, long timeMillis, Kind kind) {
                         Long.parseUnsignedLong(match.group(1)),
                         Long.parseLong(match.group(2)),
                         Kind.valueOf(match.group(3).toUpperCase(Locale.ROOT))));
+    }
+
+    public static Optional<PointName> findLastAt(List<PointName> names, Instant time) {
+        return names.reversed().stream()
+                .filter(name -> !Instant.ofEpochMilli(name.timeMillis).isAfter(time))
+                .findFirst();
     }
 
     public String formatName() {

@@ -2,8 +2,13 @@ package io.shardgate.backup.format;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.PoolDefinition;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.command.UnknownPoolException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,4 +61,16 @@ public record RestorePoint(
             @Tag(3) long timeMillis) {}
 
     public record ArchivedLog(@Tag(1) int groupId, @Tag(2) long lastIndex) {}
+
+    /** Returns the chain of the shard of {@code key}, unless the cluster lacked the key's pool. */
+    public Optional<ShardChain> findChainOfKey(long clusterId, byte[] key) {
+        PoolTable table = new PoolCatalog(pools, null)
+                .extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId)));
+        try {
+            int shardId = table.computeShardId(key);
+            return shards.stream().filter(chain -> chain.shardId() == shardId).findFirst();
+        } catch (UnknownPoolException e) {
+            return Optional.empty();
+        }
+    }
 }

@@ -2,6 +2,7 @@ package io.shardgate.bench.driver;
 
 import io.netty.channel.EventLoop;
 import io.shardgate.client.ClientSettings;
+import io.shardgate.client.ReplyDecoder;
 import io.shardgate.client.RespConnection;
 import io.shardgate.protocol.RespReplyParser;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A blocking RESP2 connection to the first router of its settings, for one thread. It does not retry or reconnect. */
 public final class PipelinedConnection extends RespConnection implements AutoCloseable {
     private final EventLoop eventLoop;
+    private final ReplyDecoder<@Nullable Object> decoder;
     private final long timeoutNanos;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private CompletableFuture<List<@Nullable Object>> result = new CompletableFuture<>();
@@ -24,13 +26,18 @@ public final class PipelinedConnection extends RespConnection implements AutoClo
     private @Nullable String closeError;
 
     public PipelinedConnection(ClientSettings settings, EventLoop eventLoop) {
+        this(settings, eventLoop, RespReplyParser::readValue);
+    }
+
+    public PipelinedConnection(ClientSettings settings, EventLoop eventLoop, ReplyDecoder<@Nullable Object> decoder) {
         super(settings, settings.getRouters().getFirst());
+        this.decoder = decoder;
         this.eventLoop = eventLoop;
         timeoutNanos = settings.getCallTimeout().toNanos();
         eventLoop.execute(() -> openConnection(eventLoop));
     }
 
-    /** Sends all {@code commands} at once, and returns their replies as {@link RespReplyParser#readValue} does. */
+    /** Sends all {@code commands} at once, and returns their decoded replies, by default as {@link RespReplyParser#readValue} does. */
     public List<@Nullable Object> executeCommands(List<byte[][]> commands) throws IOException, InterruptedException {
         CompletableFuture<List<@Nullable Object>> future = new CompletableFuture<>();
         try {
@@ -68,7 +75,7 @@ public final class PipelinedConnection extends RespConnection implements AutoClo
 
     @Override
     protected void handleReply(RespReplyParser reply) {
-        replies.add(reply.readValue());
+        replies.add(decoder.decodeReply(reply));
         if (replies.size() == expectedCount) {
             result.complete(replies);
         }

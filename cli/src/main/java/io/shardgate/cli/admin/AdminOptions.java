@@ -1,12 +1,15 @@
 package io.shardgate.cli.admin;
 
 import io.shardgate.cli.local.LocalCluster;
+import io.shardgate.cli.local.LocalNode;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
@@ -39,6 +42,17 @@ public final class AdminOptions {
                 && localCluster.listNodes().stream()
                         .anyMatch(
                                 node -> node.role() == Role.ROUTER && node.id().equals(nodeId));
+    }
+
+    List<String> listLocalRouters() {
+        LocalCluster localCluster = cluster.findLocalCluster();
+        if (localCluster == null) {
+            throw new CliException("name the routers with --dir D or --router HOST:PORT,...");
+        }
+        return localCluster.listNodes().stream()
+                .filter(node -> node.role() == Role.ROUTER)
+                .map(LocalNode::getAddress)
+                .toList();
     }
 
     void printSummary(String summary) {

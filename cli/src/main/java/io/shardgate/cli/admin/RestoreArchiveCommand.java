@@ -18,7 +18,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "restore", description = "Fill a new, running cluster from an archive, and wait until it serves.")
+@Command(
+        name = "restore",
+        description = "Fill a new, running cluster from an archive, or restore one hash tag in a live one.")
 final class RestoreArchiveCommand implements Callable<Integer> {
     @Mixin
     private ArchiveOptions archiveOptions;
@@ -35,12 +37,26 @@ final class RestoreArchiveCommand implements Callable<Integer> {
             description = "Also use writes that were archived while a group was down. A trade may then be half done.")
     private boolean allowsInconsistent;
 
+    @picocli.CommandLine.ArgGroup(exclusive = false)
+    private @Nullable TagRestore tagRestore;
+
     @Mixin
     private AdminOptions admin;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         ClusterArchive archive = archiveOptions.openArchive();
+        if (tagRestore == null) {
+            restoreCluster(archive);
+        } else if (time == null) {
+            throw new CliException("--tag needs --time");
+        } else {
+            tagRestore.restoreTag(archive, time, admin);
+        }
+        return 0;
+    }
+
+    private void restoreCluster(ClusterArchive archive) throws IOException {
         PointName name = selectPoint(archive.listPoints());
         RestorePoint point = archive.readPoint(name);
         try (AdminSession session = admin.openSession()) {
@@ -58,16 +74,14 @@ final class RestoreArchiveCommand implements Callable<Integer> {
                             .put("consistent", name.isConsistent()),
                     summary);
         }
-        return 0;
     }
 
     private PointName selectPoint(List<PointName> names) {
-        return names.reversed().stream()
+        List<PointName> restorable = names.stream()
                 .filter(name ->
                         name.isConsistent() || (allowsInconsistent && name.kind() == PointName.Kind.INCONSISTENT))
-                .filter(name ->
-                        time == null || !Instant.ofEpochMilli(name.timeMillis()).isAfter(time))
-                .findFirst()
+                .toList();
+        return PointName.findLastAt(restorable, time == null ? Instant.MAX : time)
                 .orElseThrow(() ->
                         new CliException((time == null ? "" : "no restore point is at or before time=" + time + ": ")
                                 + "the archive has "

@@ -64,6 +64,13 @@ final class PagedFields {
         splitNodes = BitSet.valueOf(payload);
     }
 
+    /** Returns the common prefix of the keys of the pages that the stored {@code head} names. */
+    static byte[] createPagePrefix(KeyHead head, int tagPrefix) {
+        ByteBuffer payload = ByteBuffer.wrap(head.payload());
+        long _ = RowNumbers.readNumber(payload);
+        return ObjectId.readId(payload).createKeyPrefix(RowTables.PAGES, tagPrefix);
+    }
+
     long getFieldCount() {
         return fieldCount;
     }

@@ -1,0 +1,52 @@
+package io.shardgate.commands;
+
+import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyEntry;
+import io.shardgate.commands.keyspace.KeyScan;
+import io.shardgate.commands.keyspace.Keyspace;
+import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.keyspace.StoredHash;
+import io.shardgate.commands.keyspace.StoredString;
+import io.shardgate.commands.migration.Format1Layout;
+import io.shardgate.core.row.Field;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.protocol.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** Reads every key of one hash tag from a shard's rows. */
+public final class TagContent {
+    private TagContent() {}
+
+    /** Returns the whole value of each key. */
+    public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
+        List<KeyChange> values = new ArrayList<>();
+        Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
+        KeyScan.scanKeys(
+                keyspace,
+                RowKeys.computeTagPosition(hashTag, false),
+                RowKeys.computeTagPosition(hashTag, true),
+                (_, key, _, _) -> {
+                    if (Arrays.equals(Slots.getHashTag(key), hashTag)) {
+                        values.add(readValue(keyspace, keyspace.loadKey(key)));
+                    }
+                    return true;
+                });
+        return values;
+    }
+
+    private static KeyChange readValue(Keyspace keyspace, KeyEntry entry) {
+        if (!entry.isHash()) {
+            return new KeyChange.StringValue(
+                    entry.key(), StoredString.joinChunks(StoredString.loadChunks(keyspace, entry)));
+        }
+        List<Field> fields = new ArrayList<>();
+        new StoredHash(keyspace, entry).visitFields((name, value) -> fields.add(Field.createValue(name, value.get())));
+        fields.sort(Comparator.comparing(Field::name, Arrays::compareUnsigned));
+        return new KeyChange.HashFields(entry.key(), true, fields);
+    }
+}
