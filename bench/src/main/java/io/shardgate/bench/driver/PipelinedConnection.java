@@ -2,7 +2,6 @@ package io.shardgate.bench.driver;
 
 import io.netty.channel.EventLoop;
 import io.shardgate.client.ClientSettings;
-import io.shardgate.client.ReplyDecoder;
 import io.shardgate.client.RespConnection;
 import io.shardgate.protocol.RespReplyParser;
 import java.io.IOException;
@@ -12,12 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking RESP2 connection to the first router of its settings, for one thread. It does not retry or reconnect. */
 public final class PipelinedConnection extends RespConnection implements AutoCloseable {
     private final EventLoop eventLoop;
-    private final ReplyDecoder<@Nullable Object> decoder;
+    private final Function<RespReplyParser, @Nullable Object> decoder;
     private final long timeoutNanos;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private CompletableFuture<List<@Nullable Object>> result = new CompletableFuture<>();
@@ -29,7 +29,8 @@ public final class PipelinedConnection extends RespConnection implements AutoClo
         this(settings, eventLoop, RespReplyParser::readValue);
     }
 
-    public PipelinedConnection(ClientSettings settings, EventLoop eventLoop, ReplyDecoder<@Nullable Object> decoder) {
+    public PipelinedConnection(
+            ClientSettings settings, EventLoop eventLoop, Function<RespReplyParser, @Nullable Object> decoder) {
         super(settings, settings.getRouters().getFirst());
         this.decoder = decoder;
         this.eventLoop = eventLoop;
@@ -75,7 +76,7 @@ public final class PipelinedConnection extends RespConnection implements AutoClo
 
     @Override
     protected void handleReply(RespReplyParser reply) {
-        replies.add(decoder.decodeReply(reply));
+        replies.add(decoder.apply(reply));
         if (replies.size() == expectedCount) {
             result.complete(replies);
         }
