@@ -50,3 +50,10 @@ because routers learn routes from the nodes. The coordinator therefore names the
 Each simulation with forced recoveries now ends with a power loss at a random step of a move, and a restore from two or three directories of each group. Of the first 100, none lost a write, and two stalled: a
 primary restarted after the restore, before it had excluded the blank member. That is the documented wait of any group with a blank member, so the simulated operator now handles it in the runs with faults.
 `bin/check-promises local --faults restore` does the same on real processes.
+
+## Open
+
+"Completeness needs no log reader" was wrong for files that are lost before the inspection. An independent test by a model omitted log segments or a store from the copies, and `backup inspect` called them complete. The restore
+then stayed without a primary. Inspection must compare the log and the stores with the group state; `DirectoryRestoreTest` has an expected failure.
+
+Deleting `RestoreDetector` also gave up one detectable case: at format level 2 and without continuity records, a router that kept running knows the later terms of an undeclared restore.

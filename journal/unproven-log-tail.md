@@ -17,7 +17,7 @@ to the group's last forced recovery. Earlier terms are left out, because the log
 | Take the source's term in the move's plan as proof | A plan of one term can begin in the next, after that term has replaced the tail |
 | Log the source's terms in the target at each move | It would also cover the case below for this one write, but adds to every move for a case in which the recovery already reports a loss |
 
-## The coordinators and two disks are lost together: a limit
+## The coordinators and two disks are lost together: open
 
 Take members A, B and C, a shard at sequence 0, and a request R.
 
@@ -49,3 +49,8 @@ The first version asked at every election. The additional messages changed the t
 
 - In `RecoveryDuringMoveTest`, the holder of the best copy had not learned of its last commit. The recovery waited for it to catch up, and continued without that write once the holder paused. Only a copy that a preview has chosen is remembered.
 - In `RegionTest`, a router's alert caused a switchover although the partition had ended. This one was not traced.
+
+## Refutation
+
+An independent review by a model accepted the argument only for the retry's reply. The other two parts remain known issues, with expected failures, because this page itself names a fix for each:
+a sequence skip in every term for the tokens, and the source's terms in the target's log for the dropped write. The argument also assumes that no other state remains, but a former owner's log does.

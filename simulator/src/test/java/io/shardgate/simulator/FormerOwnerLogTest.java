@@ -10,6 +10,7 @@ import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,16 @@ class FormerOwnerLogTest extends RecoveryFixture {
                 .as("the write in the former owner's log")
                 .hasToString("200");
         assertThat(readValue(token)).isEqualTo("200");
+    }
+
+    @Test
+    @ExpectedFailure("the write in the former owner's log")
+    void logContinuesACopyWhoseOwnLogIsUncertain() {
+        recoverFromOldDisk(() -> {}, this::deleteAppointments);
+
+        assertThat(scenario.runCommand("GET", key))
+                .as("the write in the former owner's log")
+                .hasToString("200");
     }
 
     /** Nothing then shows that the first write committed, and the second one cannot be applied to other rows. */

@@ -12,6 +12,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,16 @@ class LostHistoryTest extends RecoveryFixture {
         assertThat(passesVersionGuard(
                         Long.parseLong(scenario.runCommand("KEYVERSION", key).getText())))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("the reply to the token of a kept write")
+    void tokenOfKeptWriteIsAcceptedIfItsRouterIsLostWithTheCoordinatorsAndTwoDisks() {
+        String token = recoverAfterLossOfCoordinators(scenario.router::killProcess);
+
+        assertThat(readCounter(token).toString())
+                .as("the reply to the token of a kept write")
+                .endsWith(", 1]");
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,18 @@ class OldMetadataWitnessTest {
     @Test
     void groupWaitsForItsPrimaryWithoutAnyRouter() {
         assertGroupWaitsForPrimary(() -> scenario.cluster.getRouters().forEach(Host::killProcess));
+    }
+
+    /** The old disk has no continuity record, as on another host. */
+    @Test
+    @ExpectedFailure("SinglePrimaryPerTerm")
+    void groupWaitsForItsPrimaryWithoutAnyRouterOrRecord() {
+        StorageHost follower = scenario.getAsyncFollower(0);
+        assertGroupWaitsForPrimary(() -> {
+            scenario.cluster.getRouters().forEach(Host::killProcess);
+            follower.killProcess();
+            follower.eraseContinuityRecords();
+        });
     }
 
     private void assertGroupWaitsForPrimary(Runnable furtherFault) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.storage.state.MemberIdentity;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
@@ -147,6 +148,18 @@ class DirectoryRestoreTest {
                 .singleElement()
                 .asString()
                 .contains("storage-1-1 " + expectedProblem);
+    }
+
+    @Test
+    @ExpectedFailure("the problems of a backup without logs")
+    void copiesWithoutTheirLogsAreIncomplete() throws IOException {
+        for (Path path : DurableFiles.listDirectory(dataRoot)) {
+            Files.deleteIfExists(path.resolve("live/log/000000000001.log"));
+        }
+
+        assertThat(BackupCompleteness.listProblems(BackupInspector.inspectPath(dataRoot)))
+                .as("the problems of a backup without logs")
+                .isNotEmpty();
     }
 
     @Test
