@@ -155,6 +155,9 @@ final class CommandPipeline {
                 nextIndex,
                 channel.hasUnparsedInput() ? channel.getReceivedBytes() : 0,
                 () -> channel.hasUnparsedInput() ? channel.estimateArrivedBytes() : 0);
+        if (!channel.hasUnparsedInput() && !channel.isInputPaused()) {
+            skippedWrites.handleDrainedInput(channel.getReceivedBytes());
+        }
         PendingCommand oldest = replies.findOldestUnanswered();
         if (oldest != null) {
             skippedWrites.removeCausesBefore(oldest.index, oldest.inputStartOffset);

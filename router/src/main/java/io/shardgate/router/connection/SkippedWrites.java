@@ -29,6 +29,15 @@ final class SkippedWrites {
             this.error = error;
         }
 
+        private void lowerInputLimit(long readBytes) {
+            if (commandIndexLimit != Long.MAX_VALUE) {
+                inputOffsetLimit = Math.min(inputOffsetLimit, readBytes);
+            }
+            if (firstCause != null) {
+                firstCause.lowerInputLimit(readBytes);
+            }
+        }
+
         private boolean coversInput(long commandIndex, long inputStartOffset) {
             return commandIndex < commandIndexLimit || inputStartOffset < inputOffsetLimit;
         }
@@ -78,6 +87,13 @@ final class SkippedWrites {
                     : Math.max(readBytes, cause.firstCause.inputOffsetLimit);
         }
         writtenCauses.clear();
+    }
+
+    /** Replaces the estimates of the receive buffer, once the router has parsed all {@code readBytes}. */
+    void handleDrainedInput(long readBytes) {
+        for (Cause cause : causesBySlot.values()) {
+            cause.lowerInputLimit(readBytes);
+        }
     }
 
     /** Forgets the causes that cover no input from this position on. */
