@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -7,6 +8,7 @@ import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Outside a forced recovery, only a member with every committed entry is eligible. The replies are those of listed incarnations. */
 public final class AppointmentRule {
@@ -26,17 +28,15 @@ public final class AppointmentRule {
     }
 
     private static List<Vote> filterEligible(List<Vote> votes, Group group) {
-        if (group.isRecovering()) {
+        Predicate<Vote> rule = switch (group.getPhase()) {
+            case GroupPhase.Creating _, GroupPhase.Established _ ->
+                vote -> isEligible(vote, votes, group.getRecord()) || isEligibleDuringUpgrade(vote, votes, group);
             // A forced recovery still fences two members, since a primary cannot commit without a follower.
-            return votes.stream()
-                    .filter(vote -> votes.size() >= 2
-                            && votes.stream().map(Vote::getLogEnd).allMatch(vote::reachesPosition))
-                    .toList();
-        }
-        return votes.stream()
-                .filter(vote ->
-                        isEligible(vote, votes, group.getRecord()) || isEligibleDuringUpgrade(vote, votes, group))
-                .toList();
+            case GroupPhase.Recovering _ ->
+                vote -> votes.size() >= 2 && votes.stream().map(Vote::getLogEnd).allMatch(vote::reachesPosition);
+            case GroupPhase.Rebuilding _ -> _ -> false;
+        };
+        return votes.stream().filter(rule).toList();
     }
 
     static boolean isEligible(Vote candidate, List<Vote> replies, GroupRecord group) {
@@ -84,7 +84,7 @@ public final class AppointmentRule {
     }
 
     private static List<Vote> predictVotes(Group group) {
-        return group.listNodes(node -> node.isActive() && !group.isRebuilding()).stream()
+        return group.listNodes(Node::isActive).stream()
                 .map(node -> Vote.predictVote(node.getHeartbeat(), group))
                 .toList();
     }
