@@ -30,8 +30,8 @@ class PackageLayerTest {
             storage | root > move, scrub, recovery, backup > request > replication > repair > state > shard > cache, log > runtime
             disk | root > transfer > store, log > file
             backup      | root > format, backend > store
-            commands | root > migration > execution, idempotency > keyspace
-            router | server > connection > root > dispatch > routing, memory
+            commands | root > migration > execution, idempotency, transaction > keyspace
+            router | server > connection > root > transaction > dispatch > routing, memory
             cli | root > admin > local > session, process > text
             bench | command > scenario > options, report > load, verify, wide > history > driver, root
             simulator | root > fleet, recovery > fault, workload > check > cluster > disk, archive > runtime

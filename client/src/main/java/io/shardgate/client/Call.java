@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import io.shardgate.protocol.CallSequences;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -117,16 +118,17 @@ final class Call<T extends @Nullable Object> {
         }
     }
 
-    void completeCall(long newSequence, RespReplyParser reply) {
+    void completeCall(long encodedSequence, RespReplyParser reply) {
+long newSequence = CallSequences.decodeSequence(encodedSequence);
         T result;
         try {
             result = command.decoder.decodeReply(reply);
         } catch (Throwable e) {
-            failCall(ShardgateException.BADREPLY + " " + e, newSequence);
-            return;
-        }
-        // A duplicate write without a sequence needs a missing entry, although a concurrent call may have created one.
-        if (!finishCall(newSequence, newSequence == NO_SEQUENCE && isWrite())) {
+            failCall(ShardgateException.BADREPLY + " " + e, encodedSequence);
+return;
+}
+// A duplicate write without a sequence needs a missing entry, although a concurrent call may have created one.
+        if (!finishCall(encodedSequence, newSequence == NO_SEQUENCE && isWrite())) {
             return;
         }
         try {
@@ -212,7 +214,8 @@ final class Call<T extends @Nullable Object> {
     }
 
     /** An error such as {@code WRONGTYPE} reveals the state of a key, so later reads must not see an older one. */
-    private void failCall(String errorText, long newSequence, Executor callbackExecutor) {
+    private void failCall(String errorText, long encodedSequence, Executor callbackExecutor) {
+long newSequence = CallSequences.decodeSequence(encodedSequence);
         String errorCode = ShardgateException.parseErrorCode(errorText);
         boolean hasRevealedState =
                 RetryPolicy.isCommandError(errorCode) || errorCode.equals(ShardgateException.BADREPLY);
@@ -222,7 +225,7 @@ final class Call<T extends @Nullable Object> {
                 entries.invalidateAllEntries();
             }
         }
-        if (!finishCall(newSequence, isBadToken || (hasRevealedState && newSequence == NO_SEQUENCE))) {
+        if (!finishCall(encodedSequence, isBadToken || (hasRevealedState && newSequence == NO_SEQUENCE))) {
             return;
         }
         // An earlier call, perhaps of another process, may have used the caller's ID.
@@ -252,13 +255,13 @@ final class Call<T extends @Nullable Object> {
     }
 
     /** Returns false if the call has finished before. */
-    private boolean finishCall(long newSequence, boolean isEntryInvalid) {
+    private boolean finishCall(long encodedSequence, boolean isEntryInvalid) {
         synchronized (entries) {
             if (isFinished) {
                 return false;
             }
             isFinished = true;
-            updateEntry(newSequence, isEntryInvalid);
+            updateEntry(encodedSequence, isEntryInvalid);
             entries.endCall();
         }
         inFlightCount.decrementAndGet();
@@ -266,7 +269,8 @@ final class Call<T extends @Nullable Object> {
     }
 
     /** A router announces a new pool before its first reply for that pool. */
-    private void updateEntry(long newSequence, boolean isEntryInvalid) {
+    private void updateEntry(long encodedSequence, boolean isEntryInvalid) {
+long newSequence = CallSequences.decodeSequence(encodedSequence);
         int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID ? identity.findShardId(command.data) : shardId;
         if (entryShardId == ClusterIdentity.UNKNOWN_SHARD_ID) {
             return;
@@ -276,6 +280,9 @@ final class Call<T extends @Nullable Object> {
         } else if (newSequence != NO_SEQUENCE) {
             entries.raiseEntry(entryShardId, newSequence, invalidationCount);
         }
+if (CallSequences.dropsOtherEntries(encodedSequence)) {
+entries.invalidateOtherEntries(entryShardId);
+}
     }
 
     private byte[] selectRequestId() {

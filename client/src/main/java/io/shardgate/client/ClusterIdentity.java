@@ -33,7 +33,9 @@ final class ClusterIdentity {
     /** Returns {@link #UNKNOWN_SHARD_ID} unless the command is in one known pool. The router then names its pool or refuses it. */
     int findShardId(DataCommand command) {
         try {
-            return pools.getPoolOfCommand(command).getShardId(command.slot());
+            // The entry of a transaction is that of its first key.
+DataCommand first = command.steps().isEmpty() ? command : command.steps().get(0);
+return pools.getPoolOfCommand(first).getShardId(first.slot());
         } catch (UnknownPoolException | CommandException e) {
             return UNKNOWN_SHARD_ID;
         }

@@ -10,7 +10,7 @@ import io.shardgate.protocol.command.DataCommand;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable data command or transaction on one slot, with the decoder of its reply. See {@link Commands}. */
+/** An immutable data command on one slot, or a transaction, with the decoder of its reply. See {@link Commands}. */
 public final class Command<T extends @Nullable Object> {
     /** An upper bound of one argument's RESP header and trailer. */
     private static final int ARGUMENT_OVERHEAD_BYTES = 12;
@@ -47,7 +47,7 @@ public final class Command<T extends @Nullable Object> {
     /**
      * Creates any command of the protocol. {@code arguments} starts with its name, and is copied.
      *
-     * @throws IllegalArgumentException if a router would refuse the command, or if it spans slots
+     * @throws IllegalArgumentException if a router would refuse the command, or if it spans slots and is not a {@code TXN}
      */
     public static <T extends @Nullable Object> Command<T> createCommand(byte[][] arguments, ReplyDecoder<T> decoder) {
         byte[][] copies = new byte[arguments.length][];
@@ -65,7 +65,7 @@ public final class Command<T extends @Nullable Object> {
         } catch (CommandException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
-        if (data.slot() == DataCommand.MULTIPLE_SLOTS) {
+        if (data.slot() == DataCommand.MULTIPLE_SLOTS && data.type() != CommandType.TXN) {
             throw new IllegalArgumentException(
                     data.type() == CommandType.SCAN
                             ? "CROSSSLOT the pattern of SCAN needs a hash tag before its first wildcard, such as {p1}:*"

@@ -33,7 +33,8 @@ final class RouterConnection extends RespConnection {
     private long fragmentBytes;
     private int pendingCount;
     private boolean isReady;
-    private boolean isDraining;
+    private boolean hasRepeatedHandshake;
+private boolean isDraining;
     private boolean wasLastCallRefused;
     private boolean hasOwnReply;
     private long firstRefusalNanos;
@@ -137,14 +138,14 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName, "TRANSACTIONS");
     }
 
     @Override
     protected void handleReply(RespReplyParser reply) {
         hasProgressed = true;
         if (reply.isError()) {
-            closeConnection(reply.readError());
+            handleConnectionError(reply.readError());
             return;
         }
         boolean isPush = reply.isPush();
@@ -184,7 +185,17 @@ final class RouterConnection extends RespConnection {
         }
     }
 
-    private void recordReply(@Nullable String errorText) {
+    /** A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while that router runs. */
+private void handleConnectionError(String errorText) {
+if (!isReady && !hasRepeatedHandshake && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
+hasRepeatedHandshake = true;
+sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+} else {
+closeConnection(errorText);
+}
+}
+
+private void recordReply(@Nullable String errorText) {
         boolean isRefused =
                 errorText != null && RetryPolicy.isRetryable(ShardgateException.parseErrorCode(errorText), false, true);
         if (isRefused) {

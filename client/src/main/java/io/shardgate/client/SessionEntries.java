@@ -27,6 +27,10 @@ final class SessionEntries {
     private int inFlightCount;
     private int invalidationCount;
 
+/** The {@link #invalidationCount} after the last {@link #invalidateOtherEntries}, which also covers the entries that were missing. */
+private int lastDropCount;
+
+
     /** Counts a call as in flight, and returns the value to pass to {@link #raiseEntry} with its reply. */
     int beginCall() {
         inFlightCount++;
@@ -47,7 +51,9 @@ final class SessionEntries {
     }
 
     void raiseEntry(int shardId, long sequence, int invalidationCountAtBegin) {
-        int index = moveEntryToEnd(shardId);
+boolean isOutdated = invalidationCountAtBegin - lastDropCount < 0 && findEntry(shardId) < 0;
+int index = moveEntryToEnd(shardId);
+elements[index] |= isOutdated ? INVALID_FLAG : 0;
         elements[index + 1] = Math.max(elements[index + 1], sequence);
         if (invalidationCountAtBegin == invalidationCount) {
             elements[index] = shardId;
@@ -62,7 +68,15 @@ final class SessionEntries {
         invalidationCount++;
     }
 
-    /** A forced recovery affects all shards of a group, and a restore all of the cluster. */
+    /** The session may have seen a transaction in {@code keptShardId}, whose parts in other shards its entries may precede. */
+void invalidateOtherEntries(int keptShardId) {
+for (int index = 0; index < elementCount; index += 2) {
+elements[index] |= (int) elements[index] == keptShardId ? 0 : INVALID_FLAG;
+}
+lastDropCount = ++invalidationCount;
+}
+
+/** A forced recovery affects all shards of a group, and a restore all of the cluster. */
     void invalidateAllEntries() {
         for (int index = 0; index < elementCount; index += 2) {
             // Each invalidated entry moves to the end.

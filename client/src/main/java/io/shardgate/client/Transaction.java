@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a {@code TXN}: guards and commands on one slot that run in order, all or nothing. Not thread-safe. */
+/**
+ * Builds a {@code TXN}: guards and commands on up to 16 slots that run in order, all or nothing. The first key is the scope of the request ID,
+ * and its slot is never locked, so put the busiest key first. Not thread-safe.
+ */
 public final class Transaction {
     private final List<byte[]> arguments = new ArrayList<>(List.of(Commands.encodeArguments("TXN")));
 

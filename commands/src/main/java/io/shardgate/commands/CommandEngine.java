@@ -1,5 +1,7 @@
 package io.shardgate.commands;
 
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -59,6 +61,11 @@ public final class CommandEngine {
     }
 
     public ReadResult executeRead(RecordReader reader, byte[][] arguments) {
+ return executeRead(reader, arguments, Long.MAX_VALUE);
+}
+
+/** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
+public ReadResult executeRead(RecordReader reader, byte[][] arguments, long requiredSequence) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
@@ -69,9 +76,15 @@ public final class CommandEngine {
         if (command.type() == CommandType.GETREPLY) {
             return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
         }
-        CommandExecution execution = new CommandExecution(createKeyspace(rows));
-        byte[] reply = execution.executeCommand(command);
-        return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount());
+        Keyspace keyspace = createKeyspace(rows);
+keyspace.ignoreLocksAfter(requiredSequence);
+CommandExecution execution = new CommandExecution(keyspace);
+try {
+byte[] reply = execution.executeCommand(command);
+return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount(), null, keyspace.hasIgnoredLock());
+} catch (KeyLockedException conflict) {
+return new ReadResult(RespValues.NULL, 0, 0, conflict.getLock(), false);
+}
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
@@ -92,7 +105,7 @@ public final class CommandEngine {
         if (request.findIncompleteValue() == null) {
             Keyspace keyspace = createKeyspace(new RowBuffer(reader, true));
             WriteResult result = executeInKeyspace(keyspace, request, time);
-            if (request.chunkedValues.isEmpty()) {
+            if (request.chunkedValues.isEmpty() && !request.isResolution()) {
                 request.chunkedValues = keyspace.listChunkableValues(result.changes());
             }
             if (request.findIncompleteValue() == null) {
@@ -112,7 +125,8 @@ public final class CommandEngine {
     /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
         Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
-        KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
+        keyspace.ignoreLocksAfter(0);
+KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
         if (entry.isHash()) {
             new StoredHash(keyspace, entry).prefetchPages();
         }
@@ -149,7 +163,9 @@ public final class CommandEngine {
         CommandExecution execution = new CommandExecution(keyspace);
         try {
             DataCommand command = request.getCommand();
-            if (command.type() == CommandType.CANCELREQUEST) {
+            if (CommitCommands.isCommitCommand(command.type())) {
+ return new CommitExecution(admission, keyspace, request, time).executeCommand();
+} else if (command.type() == CommandType.CANCELREQUEST) {
                 reply = cancelRequest(rows, request, time);
             } else {
                 Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
@@ -161,7 +177,9 @@ public final class CommandEngine {
                         : execution.executeCommand(command);
                 lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
             }
-        } catch (CommandException refusal) {
+        } catch (KeyLockedException conflict) {
+return WriteResult.createBlocked(conflict.getLock());
+} catch (CommandException refusal) {
             reply = RespWriter.encodeError(refusal.getMessage());
         }
         List<RowChange> changes = rows.collectChanges();
@@ -207,7 +225,7 @@ public final class CommandEngine {
         return RespWriter.encodeError(InternalCommands.UNBATCH_ERROR);
     }
 
-    private static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
+    static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
         // A stored refusal may have replaced the record of this command, which REQIDREUSED would report as not applied.
         if (!original.hasDigest(request.getDigest())
                 && original.hasResult()

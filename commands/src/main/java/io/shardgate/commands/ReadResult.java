@@ -1,10 +1,23 @@
 package io.shardgate.commands;
 
+import org.jspecify.annotations.Nullable;
+import io.shardgate.commands.keyspace.KeyLock;
 /**
  * The result of a read.
  *
  * @param reply one RESP3 value
  * @param observedSequence the largest key version examined; the reader's sequence after a scan or an absent key
  * @param scannedKeyCount the keys that {@code SCAN} returned, where an empty page counts as one
+ * @param blockingLock if present, the read has no result, and must be executed again once that lock is released
+ * @param hasIgnoredLock whether the result is invalid for a read that must see a later sequence
  */
-public record ReadResult(byte[] reply, long observedSequence, int scannedKeyCount) {}
+public record ReadResult(byte[] reply, long observedSequence, int scannedKeyCount, @Nullable KeyLock blockingLock, boolean hasIgnoredLock) {
+ public ReadResult(byte[] reply, long observedSequence, int scannedKeyCount) {
+  this(reply, observedSequence, scannedKeyCount, null, false);
+ }
+
+ /** Returns whether an equal read of the same rows may get this result. */
+ public boolean isShareable() {
+  return blockingLock == null && !hasIgnoredLock;
+ }
+}

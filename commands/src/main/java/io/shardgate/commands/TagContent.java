@@ -22,11 +22,12 @@ import java.util.List;
 public final class TagContent {
     private TagContent() {}
 
-    /** Returns the whole value of each key. */
+    /** Returns the whole value of each key, without the writes of unresolved intents. */
     public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
         List<KeyChange> values = new ArrayList<>();
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
-        KeyScan.scanKeys(
+        keyspace.ignoreLocksAfter(0);
+KeyScan.scanKeys(
                 keyspace,
                 RowKeys.computeTagPosition(hashTag, false),
                 RowKeys.computeTagPosition(hashTag, true),

@@ -1,5 +1,8 @@
 package io.shardgate.commands;
 
+import org.jspecify.annotations.Nullable;
+import io.shardgate.commands.keyspace.KeyLock;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.LastDeletions;
@@ -15,6 +18,7 @@ import java.util.List;
  * @param sequence the reader's sequence + 1; for a duplicate, that of the original; otherwise, without changes, the reader's
  * @param dependsOnSequence whether a guard has used {@code sequence}
  * @param sequenceOffsets where {@code reply} has the digits of {@code sequence}
+ * @param blockingLock if present, the write has no result, and must be executed again once that lock is released
  */
 public record WriteResult(
         byte[] reply,
@@ -22,7 +26,15 @@ public record WriteResult(
         long sequence,
         boolean isDuplicate,
         boolean dependsOnSequence,
-        List<Integer> sequenceOffsets) {
+        List<Integer> sequenceOffsets, @Nullable KeyLock blockingLock) {
+ public WriteResult(byte[] reply, List<RowChange> changes, long sequence, boolean isDuplicate, boolean dependsOnSequence, List<Integer> sequenceOffsets) {
+   this(reply, changes, sequence, isDuplicate, dependsOnSequence, sequenceOffsets, null);
+ }
+
+ static WriteResult createBlocked(KeyLock lock) {
+   return new WriteResult(RespValues.NULL, List.of(), 0, false, false, List.of(), lock);
+ }
+
     public boolean isRebasableTo(long newSequence) {
         return newSequence == sequence
                 || (!dependsOnSequence
@@ -46,7 +58,7 @@ public record WriteResult(
         for (RowChange change : changes) {
             byte[] key = change.key();
             if (key[0] == RowTables.HEADS) {
-                KeyHead.replaceVersion(change.value(), newSequence);
+                KeyHead.replaceVersion(change.value(), sequence, newSequence);
             } else if (key[0] == RowTables.DELETIONS) {
                 LastDeletions.replaceSequence(change.value(), sequence, newSequence);
             } else if (RowTables.isRequestRecord(key) && change.kind() != RowChange.Kind.DISCARD_RANGE) {

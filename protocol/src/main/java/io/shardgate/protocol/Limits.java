@@ -28,6 +28,14 @@ public final class Limits {
     public static final int MAX_LISTED_FIELDS = 1_000_000;
 
     public static final int MAX_TXN_STEPS = 10_000;
+    public static final int MAX_TXN_SLOTS = 16;
+
+    /** The arguments of one slot in a transaction on several. An intent stores them, and every member keeps it in memory. */
+    public static final int MAX_TXN_PART_BYTES = 32 << 10;
+
+    /** The reply of one slot in a transaction on several, if a router has to keep it between two phases. */
+    public static final int MAX_TXN_PART_REPLY_BYTES = 1 << 20;
+
     public static final int MAX_REQUEST_ID_BYTES = 128;
 
     public static final String REPLY_TOO_LARGE_ERROR =

@@ -40,7 +40,7 @@ public final class RequestIds {
         byte[] text = new byte[TEXT_LENGTH];
         int digitIndex = 0;
         for (int index = 0; index < TEXT_LENGTH; index++) {
-            if (index == 8 || index == 13 || index == 18 || index == 23) {
+            if (isSeparatorIndex(index)) {
                 text[index] = '-';
             } else {
                 long bits = digitIndex < 16 ? highBits : lowBits;
@@ -49,6 +49,26 @@ public final class RequestIds {
             }
         }
         return text;
+    }
+
+    /** Returns the time of a UUIDv7. Any other request ID is permanent, and has none. */
+    public static OptionalLong findTimeMillis(byte[] requestId) {
+        if (requestId.length != TEXT_LENGTH || requestId[14] != '7' || Character.digit(requestId[19], 16) >> 2 != 0b10) {
+            return OptionalLong.empty();
+        }
+        long timeMillis = 0;
+        for (int index = 0; index < TEXT_LENGTH; index++) {
+            int digit = Character.digit(requestId[index], 16);
+            if (isSeparatorIndex(index) ? requestId[index] != '-' : digit < 0) {
+                return OptionalLong.empty();
+            }
+            timeMillis = digit >= 0 && index < 13 ? timeMillis << 4 | digit : timeMillis;
+        }
+        return OptionalLong.of(timeMillis);
+    }
+
+    private static boolean isSeparatorIndex(int index) {
+        return index == 8 || index == 13 || index == 18 || index == 23;
     }
 
     /** Returns the length of the {@link #PERMANENT_PREFIX} of {@code requestId}, or 0 if it has none. */

@@ -1,5 +1,8 @@
 package io.shardgate.router;
 
+import io.shardgate.core.message.DataMessage.TransactionReport;
+import io.shardgate.router.transaction.TransactionPlan;
+import io.shardgate.router.transaction.Transactions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -69,6 +72,7 @@ public final class Router implements StateMachine {
     private final ResponseHandler responses;
     private final RequestMonitor monitor;
     private final PoolRefresher poolRefresher;
+private final Transactions transactions;
 
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
@@ -100,7 +104,8 @@ public final class Router implements StateMachine {
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
 
-        trafficReporter = new TrafficReporter(environment, routes, subscription);
+        transactions = new Transactions(environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
+trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
     @Override
@@ -177,7 +182,11 @@ public final class Router implements StateMachine {
 
     /** Routes {@code request}, and calls {@code callback} exactly once, possibly before returning. */
     public void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
-        routes.getShard(request.shardId()).countRequest();
+        if (TransactionPlan.hasSeveralParts(request.command(), getPools())) {
+transactions.submitTransaction(request, callback);
+return;
+}
+routes.getShard(request.shardId()).countRequest();
         if (request.command().type() == CommandType.SHARDSCAN && getPools().hasPools()) {
             dispatcher.submitRequest(request, page -> poolRefresher.completeScanPage(request, page, callback));
         } else {
@@ -251,7 +260,8 @@ public final class Router implements StateMachine {
                 responses.handlePing(node, ping, nowNanos);
                 return;
             }
-            case PingReply reply -> reachability.handlePingReply(node, reply);
+            case TransactionReport report -> transactions.handleReport(report);
+case PingReply reply -> reachability.handlePingReply(node, reply);
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.workload.TradeWorkload;
+import java.util.function.IntConsumer;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -77,7 +79,11 @@ public final class Simulation {
         return Math.floorMod(seed, 3) == 1;
     }
 
-    private static void runPhases(SimulationContext context, long seed) {
+    static boolean hasTrades(long seed) {
+return Math.floorMod(seed, 4) < 2;
+}
+
+private static void runPhases(SimulationContext context, long seed) {
         SeededRandom random = context.random();
         ClusterSettings settings = ClusterSettings.createRandom(random);
         RandomPlacement placement = hasForcedRecoveries(seed)
@@ -110,8 +116,13 @@ public final class Simulation {
         Players players = new Players(cluster, random.nextInt(1, 4));
         Workload workload = new Workload(cluster, players);
         StaleRouter staleRouter = new StaleRouter(cluster, players, checkers.shards());
-        FaultInjector faults = new FaultInjector(cluster, () -> workload.startBurst(-1));
-        RandomMoves moves = new RandomMoves(cluster, workload::startBurst);
+        Optional<TradeWorkload> trades = hasTrades(seed) ? Optional.of(new TradeWorkload(cluster, players)) : Optional.empty();
+IntConsumer burstStarter = shardId -> {
+workload.startBurst(shardId);
+trades.ifPresent(TradeWorkload::startBurst);
+};
+FaultInjector faults = new FaultInjector(cluster, () -> burstStarter.accept(-1));
+RandomMoves moves = new RandomMoves(cluster, burstStarter);
 
         cluster.createCluster();
         if (Math.floorMod(seed, 10) == 7
@@ -125,7 +136,8 @@ public final class Simulation {
 
         long durationNanos = random.nextLogUniform(2000 * MILLISECOND, 12 * SECOND);
         workload.startLoad(durationNanos / OPERATION_COUNT, OPERATION_COUNT);
-        staleRouter.startProcess();
+        trades.ifPresent(load -> load.startLoad(3 * durationNanos / OPERATION_COUNT));
+staleRouter.startProcess();
         faults.startInjection();
         moves.startMoves();
         RandomPools.scheduleCommands(cluster, regions);
@@ -136,6 +148,7 @@ public final class Simulation {
         faults.recoverBlockedGroups();
         moves.stopMoves();
         workload.stopLoad();
+trades.ifPresent(TradeWorkload::stopLoad);
         staleRouter.killProcess();
         cluster.waitUntilResolved(() -> cluster.getAdmin().hasRunningCommand()
                 ? Optional.of("an administrative command has not ended")
@@ -144,6 +157,7 @@ public final class Simulation {
         RandomPools.waitUntilAdded(cluster);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
+trades.ifPresent(TradeWorkload::checkFinalState);
         ConvergenceChecker.waitUntilConverged(cluster);
         backup.ifPresent(RandomBackup::checkRecovery);
     }

@@ -102,6 +102,34 @@ public final class RequestAdmission {
         return record != null ? record : findStoredRecord(rows, hashTag, bareId);
     }
 
+    /** Returns whether the attempt of a transaction has an abort record, or may have had one. */
+    public static boolean isAttemptAborted(RowBuffer rows, byte[] hashTag, byte[] attemptId) {
+        Uuid uuid = parseAttemptId(attemptId);
+        return uuid.getTimeMillis() < RetentionState.loadState(rows).watermarkMillis() || rows.findRecord(createAbortKey(hashTag, uuid)) != null;
+    }
+
+    /** Makes {@link #isAttemptAborted} true forever, whatever the time in {@code attemptId}. */
+    public void abortAttempt(RowBuffer rows, byte[] hashTag, byte[] attemptId, TimeBounds time) {
+        if (!isAttemptAborted(rows, hashTag, attemptId)) {
+            Uuid uuid = parseAttemptId(attemptId);
+            byte[] key = createAbortKey(hashTag, uuid);
+            addBatch(rows, RetentionState.loadState(rows), uuid.getTimeMillis(), time);
+            rows.putUncachedRow(key, RequestRecord.createCancellation(0, rows.getSequence() + 1).encodeRow(key, hashTag));
+        }
+    }
+
+    private static byte[] createAbortKey(byte[] hashTag, Uuid attemptId) {
+        return RequestKeys.createExpiringKey(attemptId, hashTag, SipHash.computeHash(hashTag));
+    }
+
+    private static Uuid parseAttemptId(byte[] attemptId) {
+        Uuid uuid = Uuid.parseText(attemptId);
+        if (uuid == null) {
+            throw new CommandException("ERR attemptId=" + Arguments.quoteArgument(attemptId) + " is not a UUID");
+        }
+        return uuid;
+    }
+
     /** Frees the records that are older than the retention at {@code confirmedTimeMillis}. */
     public void discardExpiredRecords(RowBuffer rows, long confirmedTimeMillis) {
         RetentionState.loadState(rows).discardBatches(rows, confirmedTimeMillis - retentionMillis);

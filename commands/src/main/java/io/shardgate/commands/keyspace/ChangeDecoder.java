@@ -47,7 +47,7 @@ public final class ChangeDecoder {
         List<RowChange> pageChanges = new ArrayList<>();
         for (RowChange change : changes) {
             boolean hasValue = change.kind() != RowChange.Kind.DELETE && change.kind() != RowChange.Kind.DISCARD_RANGE;
-            if (change.key()[0] == RowTables.HEADS) {
+            if (change.key()[0] == RowTables.HEADS && !KeyLock.isLockChange(change)) {
                 applyHeadChange(
                         keys.computeIfAbsent(RowKeys.copyKeyName(change.key()), _ -> new ChangedKey()),
                         change,

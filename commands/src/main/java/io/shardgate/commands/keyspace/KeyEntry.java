@@ -22,7 +22,12 @@ public record KeyEntry(byte[] key, byte[] headKey, @Nullable KeyHead head, Field
         return head != null && head.encoding().isHash();
     }
 
-    public boolean hasFormerRows() {
+    /** Returns whether {@code TYPE} has the same reply for both entries. */
+public boolean hasSameType(KeyEntry other) {
+ return (head == null) == (other.head == null) && isHash() == other.isHash();
+}
+
+public boolean hasFormerRows() {
         return head != null && head.hasFormerRows();
     }
 

@@ -67,7 +67,7 @@ public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, by
 
     static KeyHead decodeHeader(FieldRecord record) {
         ByteBuffer bytes = record.bytes();
-        int start = FieldRecord.HEADER_OFFSET;
+        int start = KeyLock.skipLock(bytes, FieldRecord.HEADER_OFFSET);
         int payloadBytes = record.getBodyStart() - start - PAYLOAD_OFFSET;
         byte[] payload = payloadBytes == 0 ? NO_BYTES : new byte[payloadBytes];
         bytes.get(start + PAYLOAD_OFFSET, payload);
@@ -78,20 +78,13 @@ public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, by
                 payload);
     }
 
-    /** Returns the encoding of a stored head. No appended fragment changes it, so the first header tells it. */
-    static Encoding readEncoding(byte[] row) {
-        FieldRows.Fragment fragment = FieldRows.Fragment.parseFragment(row, 0);
-        if (fragment.headerEnd() == fragment.headerStart()) {
-            fragment = FieldRows.Fragment.parseFragment(row, fragment.bodyEnd());
-        }
-        return Encoding.fromCode(row[fragment.headerStart()]);
-    }
-
-    /** Sets the version in the {@code fragments} that one write logs for a head. */
-    public static void replaceVersion(byte[] fragments, long version) {
+    /** Replaces {@code oldVersion} in the {@code fragments} that one write logs for a head. A {@link KeyLock} has its sequence at the same offset. */
+public static void replaceVersion(byte[] fragments, long oldVersion, long version) {
+ByteBuffer bytes = ByteBuffer.wrap(fragments);
         for (FieldRows.Fragment fragment : FieldRows.listFragments(fragments)) {
-            if (fragment.headerEnd() > fragment.headerStart()) {
-                ByteBuffer.wrap(fragments).putLong(fragment.headerStart() + VERSION_OFFSET, version);
+            int offset = fragment.headerStart() + VERSION_OFFSET;
+if (fragment.headerEnd() > fragment.headerStart() && bytes.getLong(offset) == oldVersion) {
+bytes.putLong(offset, version);
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.shardgate.commands.keyspace;
 
+import java.nio.ByteBuffer;
+import io.shardgate.core.row.FieldRows;
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.ScanCursors;
@@ -50,8 +52,16 @@ public final class KeyScan {
     }
 
     private boolean visitHead(byte[] headKey, byte[] row) {
-        visitFormerKeysUpTo(headKey);
-        visitKey(headKey, KeyHead.readEncoding(row), row.length);
+        FieldRows.Fragment last = FieldRows.listFragments(row).getLast();
+KeyLock lock = KeyLock.decodeLock(headKey, ByteBuffer.wrap(row), last.headerStart());
+if (lock != null && (lock.changesListing() || keyspace.getRows().getBudget().isWrite())) {
+keyspace.checkLock(lock);
+}
+int headStart = last.headerStart() + (lock == null ? 0 : KeyLock.PREFIX_BYTES);
+if (headStart < last.headerEnd()) {
+visitFormerKeysUpTo(headKey);
+visitKey(headKey, Encoding.fromCode(row[headStart]), row.length);
+}
         return isRunning;
     }
 

@@ -31,6 +31,8 @@ public final class Keyspace {
     private int objectCount;
     private boolean hasExposedWriteSequence;
     private boolean keepsVersions;
+private long maxBlockingSequence = Long.MAX_VALUE;
+private boolean hasIgnoredLock;
 
     public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) {
         this.rows = rows;
@@ -74,7 +76,7 @@ public final class Keyspace {
 
     public KeyEntry loadKey(byte[] key) {
         byte[] headKey = RowKeys.createHeadKey(key);
-        ByteBuffer bytes = rows.findRecord(headKey);
+        ByteBuffer bytes = findStoredHead(headKey);
         FieldRecord record = bytes != null
                 ? new FieldRecord(bytes)
                 : rows.mayHaveFormat1Rows() ? formerLayout.findHead(rows, key) : null;
@@ -86,6 +88,34 @@ public final class Keyspace {
         KeyHead head = KeyHead.decodeHeader(record);
         observedSequence = Math.max(observedSequence, head.version());
         return new KeyEntry(key, headKey, head, record);
+    }
+
+    /** Lets a read return the keys that were locked after {@code sequence}, as they were before their transactions. */
+    public void ignoreLocksAfter(long sequence) {
+        maxBlockingSequence = sequence;
+    }
+
+    public boolean hasIgnoredLock() {
+        return hasIgnoredLock;
+    }
+
+    /** Throws {@link KeyLockedException} unless the command may ignore {@code lock}. */
+    void checkLock(KeyLock lock) {
+        if (lock.prepareSequence() <= maxBlockingSequence) {
+            throw new KeyLockedException(lock);
+        }
+        hasIgnoredLock = true;
+    }
+
+    /** Returns null for a placeholder too. */
+    private @Nullable ByteBuffer findStoredHead(byte[] headKey) {
+        ByteBuffer bytes = rows.findRecord(headKey);
+        KeyLock lock = bytes == null ? null : KeyLock.decodeLock(headKey, bytes, FieldRecord.HEADER_OFFSET);
+        if (bytes == null || lock == null) {
+            return bytes;
+        }
+        checkLock(lock);
+        return new FieldRecord(bytes).getBodyStart() == FieldRecord.HEADER_OFFSET + KeyLock.PREFIX_BYTES ? null : bytes;
     }
 
     public long loadVersion(byte[] key) {

@@ -1,5 +1,7 @@
 package io.shardgate.commands.migration;
 
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.idempotency.RequestKeys;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.keyspace.KeyEntry;
@@ -116,7 +118,10 @@ public final class Format1Conversion {
     /** Returns where to continue with the key at {@code cursor}, or null if it is converted. */
     private @Nullable Cursor convertKey(Cursor cursor, boolean isFirstKey) {
         byte[] key = Format1Head.copyKeyName(cursor.headKey());
-        byte[] nextRequestId = addHashTagToRecords(Slots.getHashTag(key), cursor.requestId());
+        if (KeyLock.findLock(rows, RowKeys.createHeadKey(key)) != null) {
+ return cursor;
+}
+byte[] nextRequestId = addHashTagToRecords(Slots.getHashTag(key), cursor.requestId());
         if (nextRequestId != null) {
             return new Cursor(cursor.headKey(), nextRequestId, cursor.fieldPosition(), finishedTags);
         }

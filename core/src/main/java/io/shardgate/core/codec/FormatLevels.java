@@ -25,6 +25,9 @@ public final class FormatLevels {
     /** The first level at which a restarted coordinator relies on its continuity record. An earlier release would not update it. */
     public static final int COORDINATOR_CONTINUITY = 4;
 
+    /** The first level with key locks, intents and decisions. */
+    public static final int TRANSACTIONS = 4;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

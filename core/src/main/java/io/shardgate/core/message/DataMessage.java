@@ -1,5 +1,7 @@
 package io.shardgate.core.message;
 
+import java.util.List;
+import io.shardgate.core.topology.UnresolvedTransaction;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
@@ -122,15 +124,22 @@ public sealed interface DataMessage extends Message {
      * @param sequence the value that the token's entry rises to
      * @param isDuplicate the reply is a stored one: a missing token entry stays missing
      * @param hints the node's position and view of its group
+     * @param transactionSequence at least the sequence at which a transaction on several slots last took effect in the shard, or 0
      */
     @Tag(2)
     record DataReply(
             @Tag(1) long callId,
             @Tag(2) byte[] reply,
             @Tag(3) long sequence,
-            @Tag(4) boolean isDuplicate,
-            @Tag(5) RoutingHints hints)
-            implements DataMessage {}
+            @Tag(4) boolean isDuplicate, @Tag(5) RoutingHints hints, @Tag(value = 6, level = 4) long transactionSequence) implements DataMessage {
+ public DataReply(long callId, byte[] reply, long sequence, boolean isDuplicate, RoutingHints hints) {
+   this(callId, reply, sequence, isDuplicate, hints, 0);
+ }
+}
+
+/** Asks a router to resolve transactions. */
+@Tag(value = 190, level = 4)
+record TransactionReport(@Tag(1) long clusterId, @Tag(2) List<UnresolvedTransaction> transactions) implements DataMessage {}
 
     /**
      * The request was not executed, except with {@link RefusalReason#OUTCOME_UNKNOWN}.
@@ -225,6 +234,9 @@ public sealed interface DataMessage extends Message {
         NO_SPACE,
         /** The request's timeout elapsed before it could start. */
         @Tag(21)
-        EXPIRED
+        EXPIRED,
+        /** A transaction has locked one of the keys, and the request cannot wait any longer on the node. */
+        @Tag(value = 30, level = 4)
+        LOCKED
     }
 }

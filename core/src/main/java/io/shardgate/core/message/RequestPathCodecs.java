@@ -172,7 +172,8 @@ final class RequestPathCodecs {
         writeLong(output, 6, hints.moveTargetGroupId());
         writeLong(output, 7, hints.commitIndex());
         writeEnd(output, 5);
-        writeEnd(output, DATA_REPLY);
+        writeLong(output, 6, reply.transactionSequence());
+writeEnd(output, DATA_REPLY);
     }
 
     private static @Nullable DataReply readReply(ByteBuf input) {
@@ -191,7 +192,7 @@ final class RequestPathCodecs {
                 readInt(input, 5),
                 readInt(input, 6),
                 readLong(input, 7));
-        return readEnd(input, 5) ? new DataReply(callId, reply, sequence, isDuplicate, hints) : null;
+        return readEnd(input, 5) ? new DataReply(callId, reply, sequence, isDuplicate, hints, readLong(input, 6)) : null;
     }
 
     private static void writeAppend(ByteBuf output, Append append) {

@@ -23,7 +23,7 @@ public record RowChange(Kind kind, byte[] key, byte[] value) {
         PUT(0),
         /** A PUT of a row that is rarely read again, and therefore not cached. */
         PUT_UNCACHED(1),
-        /** {@code value} is empty. */
+        /** {@code value} is empty, or describes the deletion to readers of the log. */
         DELETE(2),
         /**
          * Frees the rows from {@code key}, inclusive, to {@code value}, exclusive. They stay visible for an undefined

@@ -30,6 +30,9 @@ public final class RowTables {
     public static final byte RETENTION = 'R';
     public static final byte UNREFERENCED_CHUNKS = 'T';
 
+    /** The intents and decisions of transactions on several slots. */
+    public static final byte TRANSACTIONS = 'X';
+
     private RowTables() {}
 
     /** Returns whether the row is in the format of {@link FieldRows}. */

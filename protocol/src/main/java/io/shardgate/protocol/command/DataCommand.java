@@ -57,7 +57,16 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
         return steps.isEmpty() ? type.isIncrement() : steps.stream().anyMatch(DataCommand::hasIncrement);
     }
 
-    /** Returns whether the command is a write whose reply is stored. A cancellation is idempotent without that. */
+    /** Returns whether the reply may have stored values. */
+public boolean mayReturnValues() {
+return switch (type) {
+case SET -> SetOptions.parseOptions(arguments).returnsOldValue();
+case TXN -> steps.stream().anyMatch(DataCommand::mayReturnValues);
+default -> type.getCategory() == CommandType.Category.READ;
+};
+}
+
+/** Returns whether the command is a write whose reply is stored. A cancellation is idempotent without that. */
     public boolean needsRequestId() {
         return isWrite && type != CommandType.CANCELREQUEST;
     }

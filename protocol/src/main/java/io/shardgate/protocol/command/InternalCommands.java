@@ -137,7 +137,7 @@ public final class InternalCommands {
         return type.name().getBytes(US_ASCII);
     }
 
-    private static void addStep(List<byte[]> arguments, byte[]... stepArguments) {
+    static void addStep(List<byte[]> arguments, byte[]... stepArguments) {
         arguments.add(Arguments.formatInteger(stepArguments.length));
         Collections.addAll(arguments, stepArguments);
     }

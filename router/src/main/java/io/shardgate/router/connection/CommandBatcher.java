@@ -55,15 +55,6 @@ final class CommandBatcher {
                         && command.steps().stream().noneMatch(step -> step.type() == CommandType.KEYVERSION);
     }
 
-    /** Returns whether the reply of {@code write} may have stored values. Nothing would bound those of a batch of plain writes. */
-    static boolean mayReturnValues(DataCommand write) {
-        return switch (write.type()) {
-            case SET -> SetOptions.parseOptions(write.arguments()).returnsOldValue();
-            case TXN -> write.steps().stream().anyMatch(CommandBatcher::mayReturnValues);
-            default -> write.type().getCategory() == CommandType.Category.READ;
-        };
-    }
-
     /** Returns the next command on the slot of {@code command}, if both are batchable and of the same kind. */
     static @Nullable PendingCommand findBatchableSuccessor(PendingCommand command) {
         if (command.batchableCommand == null || command.getSuccessors().isEmpty()) {

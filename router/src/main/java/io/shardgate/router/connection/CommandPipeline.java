@@ -238,7 +238,7 @@ final class CommandPipeline {
         };
         command.error = error;
         if (successorError != null && command.isWrite) {
-            skippedWrites.addCause(command, command.slots[0], successorError);
+            skippedWrites.addCauses(command, successorError);
         }
         completeCommand(command, null, reply);
     }
@@ -335,10 +335,10 @@ final class CommandPipeline {
             waitingCount--;
             command.startNanos = router.getEnvironment().getNanoTime();
             CallResult error = command.isWrite && command.error == null
-                    ? skippedWrites.findError(command.slots[0], command.index, command.inputStartOffset)
+                    ? skippedWrites.findError(command)
                     : command.error;
             if (error != null) {
-                skippedWrites.addCause(command, command.slots[0], error);
+                skippedWrites.addCauses(command, error);
                 finishCommand(command, null, error.reply());
             } else {
                 Objects.requireNonNull(command.action).accept(command);

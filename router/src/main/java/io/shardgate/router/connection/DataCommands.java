@@ -116,9 +116,11 @@ final class DataCommands {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH
                     : received;
-            for (int slot : slots) {
+            if (!part.spansShards(router.getPools())) {
+for (int slot : slots) {
                 floors.recordResult(slot, result);
             }
+}
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }
@@ -144,9 +146,10 @@ final class DataCommands {
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
         added.partCount = parts.size();
 
-        boolean mayBeBatched =
-                command.isWrite() ? session != null || !CommandBatcher.mayReturnValues(command) : session == null;
-        added.batchableCommand = mayBeBatched && CommandBatcher.isBatchable(command) ? command : null;
+        // Nothing would bound the values in the reply of a batch of plain writes.
+boolean mayBeBatched =
+                command.isWrite() ? session != null || !command.mayReturnValues() : session == null;
+        added.batchableCommand = mayBeBatched && CommandBatcher.isBatchable(command) && !parts.getFirst().spansShards(router.getPools()) ? command : null;
         if (session != null) {
             added.session = session;
             added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());

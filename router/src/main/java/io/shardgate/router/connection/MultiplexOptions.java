@@ -9,15 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasDeadlines whether each {@code CALL} has a timeout after its request ID
  * @param supportsPools whether the client computes shards from the list of pools
+ * @param supportsTransactions whether the client decodes {@link io.shardgate.protocol.CallSequences}
  * @param clientName names the client process, whose connections then share one part of each queue
  */
 record MultiplexOptions(
-        boolean isFragmenting, boolean hasDeadlines, boolean supportsPools, byte @Nullable [] clientName) {
+        boolean isFragmenting, boolean hasDeadlines, boolean supportsPools, boolean supportsTransactions, byte @Nullable [] clientName) {
     static MultiplexOptions parseOptions(byte[][] arguments) {
         boolean isFragmenting = false;
         boolean hasDeadlines = false;
         boolean supportsPools = false;
-        byte[] clientName = null;
+        boolean supportsTransactions = false;
+byte[] clientName = null;
         for (int index = 1; index < arguments.length; index++) {
             if (Arguments.isKeyword(arguments[index], "FRAGMENTS")) {
                 isFragmenting = true;
@@ -25,13 +27,15 @@ record MultiplexOptions(
                 hasDeadlines = true;
             } else if (Arguments.isKeyword(arguments[index], "POOLS")) {
                 supportsPools = true;
-            } else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
+            } else if (Arguments.isKeyword(arguments[index], "TRANSACTIONS")) {
+supportsTransactions = true;
+} else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
                 clientName = ClientState.parseName(arguments[++index]);
             } else {
                 throw new CommandException(
-                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [CLIENT <name>]");
+                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [TRANSACTIONS] [CLIENT <name>]");
             }
         }
-        return new MultiplexOptions(isFragmenting, hasDeadlines, supportsPools, clientName);
+        return new MultiplexOptions(isFragmenting, hasDeadlines, supportsPools, supportsTransactions, clientName);
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.CallSequences;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_WINDOW_BYTES;
@@ -71,6 +72,7 @@ final class MultiplexedCalls {
     private boolean isFragmenting;
     private boolean hasDeadlines;
     private boolean supportsPools;
+private boolean supportsTransactions;
 
     /** When a call last began to arrive, was complete, or had its progress reported. */
     private long uploadStartNanos;
@@ -98,6 +100,7 @@ final class MultiplexedCalls {
         isFragmenting |= options.isFragmenting();
         hasDeadlines |= options.hasDeadlines();
         supportsPools |= options.supportsPools();
+supportsTransactions |= options.supportsTransactions();
         uploadStartNanos = router.getEnvironment().getNanoTime();
     }
 
@@ -356,7 +359,8 @@ final class MultiplexedCalls {
             if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                writeReply(callId, result.computeTokenEntry(tokenSequence), reply);
+                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence);
+writeReply(callId, CallSequences.encodeSequence(result.computeTokenEntry(tokenSequence), dropsEntries), reply);
             }
             progressListener.run();
         }

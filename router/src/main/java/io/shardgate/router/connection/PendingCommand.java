@@ -62,8 +62,8 @@ final class PendingCommand {
     @Nullable
     CallResult error;
 
-    /** Set if the writes behind this command must not run. */
-    SkippedWrites.@Nullable Cause skipCause;
+    /** One for each slot on which the writes behind this command must not run. */
+List<SkippedWrites.Cause> skipCauses = List.of();
 
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;

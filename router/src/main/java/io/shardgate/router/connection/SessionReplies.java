@@ -20,7 +20,13 @@ final class SessionReplies {
             int shardId = parts.get(i).shardId();
             newToken = newToken.raiseEntry(shardId, results[i].computeTokenEntry(token.getSequence(shardId)));
         }
-        byte[] text = newToken.encodeText();
+        for (int i = 0; i < results.length; i++) {
+int shardId = parts.get(i).shardId();
+if (results[i].dropsOtherEntries(token.getSequence(shardId))) {
+newToken = newToken.retainEntry(shardId);
+}
+}
+byte[] text = newToken.encodeText();
         return new RespWriter(text.length + 32)
                 .writeArrayHeader(2)
                 .writeBulkString(text)
@@ -31,10 +37,10 @@ final class SessionReplies {
     private static boolean revealsNewerState(SessionOptions session, int shardId, CallResult result, byte[] reply) {
 
         long entry = session.token().getSequence(shardId);
-        // A refusal of the request ID's time reveals no data, and must end in the suggested time.
-        return entry != NO_SEQUENCE
-                && result.computeTokenEntry(entry) > entry
-                && RequestIds.findTimeRefusal(reply) == null;
+        boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
+boolean dropsEntries = result.dropsOtherEntries(entry) && !session.token().retainEntry(shardId).equals(session.token());
+// A refusal of the request ID's time reveals no data, and must end in the suggested time.
+        return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }
 
     /** Appends the session's new token to an {@code error} that {@link #revealsNewerState}. */
@@ -42,7 +48,9 @@ final class SessionReplies {
         if (session == null || !revealsNewerState(session, shardId, result, error)) {
             return error;
         }
-        SessionToken token = session.token().raiseEntry(shardId, result.sequence());
+        long entry = session.token().getSequence(shardId);
+SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
+token = result.dropsOtherEntries(entry) ? token.retainEntry(shardId) : token;
         return new RespWriter()
                 .writeEncoded(error, 0, error.length - 2)
                 .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))

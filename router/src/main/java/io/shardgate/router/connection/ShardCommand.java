@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.transaction.TransactionPlan;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
@@ -17,7 +18,12 @@ import java.util.TreeMap;
 record ShardCommand(int shardId, DataCommand command) {
     /** Returns one part for each shard that {@code command} names, each with its keys in their original order. */
     static List<ShardCommand> splitCommand(DataCommand command, PoolTable pools) {
-        // A read of several keys may span shards, and so also the equal slots of different pools.
+        if (TransactionPlan.hasSeveralParts(command, pools)) {
+// The router divides it later. The request ID and the token entry are those of its home.
+DataCommand firstStep = command.steps().getFirst();
+return List.of(new ShardCommand(splitCommand(firstStep, pools).getFirst().shardId(), command));
+}
+// A read of several keys may span shards, and so also the equal slots of different pools.
         boolean maySpanPools =
                 pools.hasPools() && !command.isWrite() && command.type().getLayout() == CommandType.Layout.KEYS;
         if (command.slot() != DataCommand.MULTIPLE_SLOTS && !maySpanPools) {
@@ -56,7 +62,15 @@ record ShardCommand(int shardId, DataCommand command) {
                         .toArray();
     }
 
-    int[] listClusterSlots(PoolTable pools) {
+    /** Returns whether the result's sequence says nothing about some of {@link #listClusterSlots}. */
+boolean spansShards(PoolTable pools) {
+ return TransactionPlan.hasSeveralParts(command, pools);
+}
+
+int[] listClusterSlots(PoolTable pools) {
+if (spansShards(pools)) {
+return command.getKeys().stream().mapToInt(pools::computeClusterSlot).distinct().toArray();
+}
         PoolTable.Pool pool = pools.getPoolOfShard(shardId);
         int[] slots = command.listSlots();
         for (int index = 0; index < slots.length; index++) {

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import java.util.stream.Stream;
 import io.shardgate.router.dispatch.CallResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,9 +59,17 @@ final class SkippedWrites {
         if (firstCause != null && !firstCause.coversInput(command.index, command.inputStartOffset)) {
             return;
         }
-        command.skipCause = new Cause(error, firstCause);
-        causesBySlot.put(slot, command.skipCause);
-    }
+        Cause cause = new Cause(error, firstCause);
+command.skipCauses = Stream.concat(command.skipCauses.stream(), Stream.of(cause)).toList();
+causesBySlot.put(slot, cause);
+}
+
+/** Calls {@link #addCause} for each slot of {@code command}. */
+void addCauses(PendingCommand command, CallResult error) {
+for (int slot : command.slots) {
+addCause(command, slot, error);
+}
+}
 
     boolean isEmpty() {
         return causesBySlot.isEmpty();
@@ -72,10 +81,20 @@ final class SkippedWrites {
         return cause != null && cause.coversInput(commandIndex, inputStartOffset) ? cause.error : null;
     }
 
-    void handleWrittenReply(PendingCommand command) {
-        if (command.skipCause != null) {
-            writtenCauses.add(command.skipCause);
-        }
+    /** Returns the error of a cause on any slot of {@code command}. */
+@Nullable
+CallResult findError(PendingCommand command) {
+CallResult error = null;
+for (int index = 0; index < command.slots.length && error == null; index++) {
+error = findError(command.slots[index], command.index, command.inputStartOffset);
+}
+return error;
+}
+
+void handleWrittenReply(PendingCommand command) {
+if (!command.skipCauses.isEmpty()) {
+writtenCauses.addAll(command.skipCauses);
+}
     }
 
     /** Reports that the written replies have reached the socket. The limits describe the input that had arrived by then. */

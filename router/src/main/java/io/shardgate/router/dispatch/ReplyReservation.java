@@ -47,7 +47,7 @@ final class ReplyReservation {
 
     /** Returns whether the request may be sent. */
     boolean reserveExpectedReply(int ownerGroupId) {
-        if (credit == null || reservedBytes > 0) {
+        if (credit == null || reservedBytes > 0 || (request.isReserved && knownReplyBytes == 0)) {
             return true;
         }
         int replyBytes = knownReplyBytes > 0 ? knownReplyBytes : predictReplyBytes(credit);

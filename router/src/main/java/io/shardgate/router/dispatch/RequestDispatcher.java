@@ -180,7 +180,12 @@ public final class RequestDispatcher {
         int groupRequestCount = group == null
                 ? 0
                 : isWrite ? group.requestCount - (request.isInSparseFlow ? group.readCount : 0) : group.readCount;
-        if (requests.getSize() >= limit || groupRequestCount >= limit / GROUP_LIMIT_DIVISOR) {
+        if (request.isReserved) {
+// Admitted transactions bound these requests.
+limit = RequestTable.MAX_CAPACITY;
+groupRequestCount = 0;
+}
+if (requests.getSize() >= limit || groupRequestCount >= limit / GROUP_LIMIT_DIVISOR) {
             return false;
         } else if (groupRequestCount >= MAX_PIPELINED_GROUP_REQUEST_COUNT
                 && !request.isInSparseFlow
@@ -466,8 +471,8 @@ public final class RequestDispatcher {
     }
 
     private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {
-        if (request.shardRequest.origin() != null) {
-            metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
+        boolean isVote = request.isWrite && !request.hasEffect && result.status() == Status.EXECUTED;
+if (request.shardRequest.origin() != null && !isVote) { metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);

@@ -17,4 +17,9 @@ public record RequestOrigin(
         long inputOffset,
         OptionalLong watchStartNanos,
         @Nullable SlotFence slotFence,
-        RequestCredit credit) {}
+        RequestCredit credit) {
+/** Returns the origin of a request that only prepares the write of this one. */
+public RequestOrigin withoutPlainWrite() {
+ return isPlainWrite ? new RequestOrigin(stallObserver, false, inputOffset, watchStartNanos, slotFence, credit) : this;
+}
+}

@@ -83,9 +83,9 @@ public final class ResponseHandler {
         request.stopWaiting();
         deferredRequests.pendingWrites.releaseWrites(node, nowNanos);
         if (request.reservation.reserveReply(reply.reply().length)) {
-            dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
+            dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence(), reply.transactionSequence()), nowNanos);
         } else {
-            request.isOutcomeUnknown |= request.isWrite;
+            request.isOutcomeUnknown |= request.hasEffect;
             dispatcher.handleMissingCredit(request, nowNanos);
         }
     }
@@ -109,7 +109,7 @@ public final class ResponseHandler {
         } else if (!request.isWrite) {
             dispatcher.replySizes.recordReply(request.shape, messageBytes);
         }
-        request.isOutcomeUnknown |= request.isWrite;
+        request.isOutcomeUnknown |= request.hasEffect;
         if (!request.reservation.reserveDiscardedReply(messageBytes)) {
             dispatcher.handleMissingCredit(request, nowNanos);
         } else if (callId == request.lastCallId && request.findNode() != null) {
@@ -129,7 +129,7 @@ public final class ResponseHandler {
         node.recordLatency(request.isWrite, nowNanos - request.sendNanos, false, nowNanos);
         request.stopWaiting();
         request.delayReason = RequestErrors.describeRefusal(reason);
-        request.isOutcomeUnknown |= request.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
+        request.isOutcomeUnknown |= request.hasEffect && reason == RefusalReason.OUTCOME_UNKNOWN;
         if (reason == RefusalReason.STALLED) {
             request.recordStall();
             request.stalledSendCount++;

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.protocol.command.CommitCommands;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.DataMessage;
@@ -47,6 +48,13 @@ final class RoutedRequest {
     final Consumer<CallResult> callback;
     final long startNanos;
     final boolean isWrite;
+
+/** False for a read, and for a prepare command, whose intent takes effect only through a later request. */
+final boolean hasEffect;
+
+/** Whether the request releases the locks of a transaction. The requests that wait for those must not be able to block it. */
+final boolean isReserved;
+
 
     /** Whether the request waits through overload and faults, instead of ending in {@code TRYAGAIN}. */
     final boolean isOrdered;
@@ -144,6 +152,9 @@ final class RoutedRequest {
         this.priorityNanos = startNanos;
         this.callback = callback;
         this.isWrite = requestId != null;
+CommandType type = shardRequest.command().type();
+this.hasEffect = isWrite && type != CommandType.TXNPREPARE;
+this.isReserved = hasEffect && CommitCommands.isCommitCommand(type);
         this.isOrdered = shardRequest.isOrdered();
         this.hasOwnRequestId = shardRequest.requestId() == null;
         this.deadlineNanos = shardRequest.deadlineNanos();
@@ -179,7 +190,7 @@ final class RoutedRequest {
 
     /** Returns whether this is a write with a send that no node has refused. */
     boolean mayBeApplied() {
-        return isOutcomeUnknown || (isWrite && node != null);
+        return isOutcomeUnknown || (hasEffect && node != null);
     }
 
     /** The timeout grows, so that a slow command is not executed many times in parallel. */
@@ -226,7 +237,7 @@ final class RoutedRequest {
     /** Stops waiting for {@code receiver}, which has not refused the request. */
     void abandonSend(Node receiver) {
         stopWaiting();
-        isOutcomeUnknown |= isWrite;
+        isOutcomeUnknown |= hasEffect;
         failedRoles |= receiver.role.getBit();
     }
 
@@ -292,6 +303,9 @@ final class RoutedRequest {
 
     /** Returns whether this write must wait until {@code primary} has answered others. */
     boolean exceedsWriteLimit(Node primary) {
+if (isReserved) {
+return false;
+}
         return primary.isAtWriteLimit(isInSparseFlow)
                 || (getBulkWriteBytes() > 0 && primary.bulkWriteBytes >= Node.MAX_BULK_WRITE_BYTES);
     }

@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
@@ -42,6 +43,7 @@ final class ReadExecutor {
     private final Responder responder;
     private final RoleManager roles;
     private final WorkerQueues workers;
+private final KeyLockWaiters lockWaiters;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
@@ -49,7 +51,8 @@ final class ReadExecutor {
     private final LongConsumer workerReadCounter;
 
     ReadExecutor(
-            NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers) {
+            NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers, KeyLockWaiters lockWaiters) {
+this.lockWaiters = lockWaiters;
         this.environment = context.environment();
         this.workers = workers;
         this.slowResults = new SlowReadResults(environment);
@@ -72,7 +75,10 @@ final class ReadExecutor {
 
     /** Reads the shard as it is committed now. */
     void executeRead(StorageRequest call, ShardState shard) {
-        executeRead(call, shard, shard.getReplica());
+        if (call.requiredSequence == NO_SEQUENCE) {
+call.requiredSequence = call.isFresh() ? shard.getReplica().getCommittedSequence() : Math.max(call.request.floorSequence(), call.request.tokenSequence());
+}
+executeRead(call, shard, shard.getReplica());
     }
 
     private void executeRead(StorageRequest call, ShardState shard, ShardReplica replica) {
@@ -140,7 +146,7 @@ final class ReadExecutor {
                         ? MAX_DECODED_READ_BYTES
                         : StoreView.MAX_PLAYER_BYTES;
         try {
-            ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments);
+            ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments, call.requiredSequence);
             sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
@@ -198,7 +204,7 @@ final class ReadExecutor {
             view.enablePrefetching(miss);
         }
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
-        view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments), result -> {
+        view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, call.requiredSequence), result -> {
             if (result.isPresent()) {
                 // The reply of a watch is the sequence itself, which changes without its rows.
                 if (!isCommand(arguments, "SHARDWATCH")) {
@@ -226,13 +232,19 @@ final class ReadExecutor {
 
     private void sendResult(
             StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
-        readCounter.accept(1);
+        if (result.blockingLock() != null) {
+lockWaiters.addWaiter(call, result.blockingLock());
+releaseDuplicates(call, replica, sequence, null);
+return;
+}
+call.transactionSequence = replica.getTransactions().getLastSequence();
+readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);
         }
         shard.countReads(1, result.scannedKeyCount());
         long entry = call.isFresh() ? sequence : Math.max(call.request.tokenSequence(), result.observedSequence());
         responder.sendReply(call, result.reply(), entry, false);
-        releaseDuplicates(call, replica, sequence, result);
+        releaseDuplicates(call, replica, sequence, result.isShareable() ? result : null);
     }
 }

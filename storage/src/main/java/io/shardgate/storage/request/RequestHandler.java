@@ -54,6 +54,8 @@ public final class RequestHandler {
     private final AdmissionQueue writeQueue;
     private final DuplicateRequests duplicateWrites;
     private final HeldCalls heldCalls;
+private final KeyLockWaiters lockWaiters;
+private final TransactionReporter transactionReporter;
     private final LargeWriteWindow largeWrites;
     private final DominantFlow writeFlows = new DominantFlow();
     private final ReadConfirmations confirmations;
@@ -103,24 +105,30 @@ public final class RequestHandler {
                 this::isWriteFlowPaused);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::queueConfirmed);
-        WorkerQueues workers = new WorkerQueues(context.environment());
+        this.lockWaiters = new KeyLockWaiters(context, data.state(), responder, this::dispatchCall);
+this.transactionReporter = new TransactionReporter(context, data, lockWaiters);
+WorkerQueues workers = new WorkerQueues(context.environment());
         this.writeContext = new WriteContext(
                 context,
                 engine,
                 responder,
                 new WriteMetrics(context.getMetrics()),
                 workers,
-                new WriteLocks(responder),
+                new WriteLocks(responder), (call, lock) -> {
+largeWrites.endStep(call);
+lockWaiters.addWaiter(call, lock);
+},
                 this::dispatchWrite);
         this.pendingReplies =
                 new PendingReplies(responder, plainWrites, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
-        this.reads = new ReadExecutor(context, engine, responder, roles, workers);
+        this.reads = new ReadExecutor(context, engine, responder, roles, workers, lockWaiters);
     }
 
     public void handleRequest(Peer router, DataRequest request) {
         StorageRequest call = new StorageRequest(router, request);
         call.recordArrival(context.getNanoTime());
+transactionReporter.recordRouter(router);
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (ages.hasWatchBeforeStart(request)) {
@@ -149,6 +157,7 @@ public final class RequestHandler {
     }
 
     public void handleRouterTime(Peer router, PingReply reply) {
+transactionReporter.recordRouter(router);
         transitGuard.recordRoundTrip(router, reply.pingId(), reply.routerTimeMillis());
     }
 
@@ -203,6 +212,7 @@ public final class RequestHandler {
 
     /** Dispatches the waiting requests again at the end of the event batch. */
     public void retryHeldCalls() {
+lockWaiters.handleShardChange();
         heldCalls.requestRetry();
     }
 
@@ -219,6 +229,7 @@ public final class RequestHandler {
 
     public void handleCommit() {
         largeWrites.scheduleRelease();
+lockWaiters.requestRelease();
         writeQueue.resumeFlows();
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
@@ -227,12 +238,14 @@ public final class RequestHandler {
         ages.handleDisconnect(peer);
         plainWrites.handleDisconnect(peer);
         transitGuard.handleDisconnect(peer);
+transactionReporter.handleDisconnect(peer);
     }
 
     public void handleTick() {
         ages.handleTick();
         transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();
+transactionReporter.sendReports(serving != null);
         reads.refuseExpiredDuplicates();
         duplicateWrites.removeExpired(context.getNanoTime()).forEach(call -> refuseCall(call, RefusalReason.EXPIRED));
     }
@@ -341,6 +354,7 @@ public final class RequestHandler {
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
             serving.writes().executeWrite(call, shard);
+lockWaiters.requestRelease();
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();

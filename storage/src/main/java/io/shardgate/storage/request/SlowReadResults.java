@@ -61,9 +61,9 @@ final class SlowReadResults {
                 ? Math.min(MILLISECONDS.toNanos(timeoutMillis), AdmissionLimits.REQUEST_TIMEOUT_NANOS)
                 : AdmissionLimits.REQUEST_TIMEOUT_NANOS;
         long nowNanos = environment.getNanoTime();
-        if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR) {
-            return;
-        }
+        if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR || !result.isShareable()) {
+return;
+}
         entries.add(new Entry(
                 replica,
                 view.takeConflictDetector(),

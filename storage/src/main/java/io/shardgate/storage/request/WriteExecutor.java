@@ -1,5 +1,9 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.protocol.command.CommandType;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.WriteResult;
@@ -45,7 +49,10 @@ final class WriteExecutor {
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
     void executeWrite(StorageRequest call, ShardState shard) {
         RestartSkips.appendSkipIfDue(appender.primary(), shard);
-        WriteLocks.Lock lock = context.locks().findLock(call);
+        if (refuseBeforeUpgrade(call, shard)) {
+return;
+}
+WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);
             return;
@@ -82,7 +89,7 @@ final class WriteExecutor {
                 context.responder(),
                 context.metrics(),
                 context.workers(),
-                new WriteLocks(context.responder()),
+                new WriteLocks(context.responder()), (_, _) -> {},
                 _ -> {});
         TimeBounds time = clock.computeBounds(call);
         try {
@@ -125,7 +132,11 @@ final class WriteExecutor {
     /** {@code workerPayload} is the entry of a result from a worker thread, which may be of an earlier sequence. */
     private void finishWrite(
             StorageRequest call, ShardState shard, WriteResult executed, byte @Nullable [] workerPayload) {
-        WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
+        if (executed.blockingLock() != null) {
+context.blockedWriteHandler().accept(call, executed.blockingLock());
+return;
+}
+WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
         if (!result.changes().isEmpty()) {
             if (refuseWithoutSpace(call)) {
                 return;
@@ -141,6 +152,7 @@ final class WriteExecutor {
             context.metrics().duplicateCounter().accept(1);
         }
         context.metrics().countTimeRefusal(result.reply());
+call.transactionSequence = shard.getReplica().getTransactions().getLastSequence();
         // A reply without an entry of its own may depend on any uncommitted one.
         pendingReplies.addReply(data.log().getLastIndex(), call, result);
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
@@ -156,7 +168,22 @@ final class WriteExecutor {
                 || (level == SpaceLevel.LOW && !call.getWriteRequest().mayAddData())) {
             return false;
         }
-        context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
+        if (call.getWriteRequest().isResolution()) {
+// No new intent is accepted, so these writes are few. Without them, keys would stay locked even for reads.
+return false;
+}
+context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
         return true;
     }
+
+/** Returns whether {@code call} was refused. Once one group has prepared a transaction, the others are about to reach its level. */
+private boolean refuseBeforeUpgrade(StorageRequest call, ShardState shard) {
+CommandType type = data.state().getFormatLevel() < FormatLevels.TRANSACTIONS ? call.getWriteRequest().findCommitType() : null;
+if (type == CommandType.TXNPREPARE) {
+context.responder().sendReply(call, RespWriter.encodeError(CommitCommands.UPGRADE_ERROR), shard.getSequence(), true);
+} else if (type != null) {
+context.responder().sendRefusal(call, RefusalReason.UNAVAILABLE);
+}
+return type != null;
+}
 }

@@ -31,6 +31,7 @@ final class ReplicaCache {
     private final int replicaId;
     private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
+private final TransactionTable transactions;
     /** Learns the key of each head or page that a command or an applied write did not find in the cache. */
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
@@ -46,7 +47,8 @@ final class ReplicaCache {
     private long lastPageDiscardSequence;
     private boolean mayHaveFormat1Rows;
 
-    ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, Consumer<byte[]> missListener) {
+    ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, TransactionTable transactions, Consumer<byte[]> missListener) {
+this.transactions = transactions;
         this.cache = cache;
         this.replicaId = replicaId;
         this.prefetcher = cache.createPrefetcher();
@@ -63,7 +65,11 @@ final class ReplicaCache {
         return requestIds;
     }
 
-    boolean mayHaveFormat1Rows() {
+    TransactionTable getTransactions() {
+return transactions;
+}
+
+boolean mayHaveFormat1Rows() {
         return mayHaveFormat1Rows;
     }
 
@@ -71,7 +77,10 @@ final class ReplicaCache {
     @SuppressWarnings("ReferenceEquality")
     @Nullable
     ByteBuffer findRecord(byte[] key, long keyHash, boolean isUse) {
-        ByteBuffer record = cache.findRecord(replicaId, key, keyHash, isUse);
+        if (key[0] == RowTables.TRANSACTIONS) {
+return transactions.findRecord(key, keyHash);
+}
+ByteBuffer record = cache.findRecord(replicaId, key, keyHash, isUse);
         if (record != RecordCache.NOT_CACHED || key[0] != RowTables.HEADS) {
             return record;
         }
@@ -109,7 +118,9 @@ final class ReplicaCache {
                 requestIds.addRecord(next.key, next.keyHash);
             } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
                 mayHaveFormat1Rows = true;
-            }
+            } else if (table == RowTables.TRANSACTIONS) {
+transactions.recordChange(next.change, write.sequence);
+}
         }
     }
 
@@ -140,7 +151,9 @@ final class ReplicaCache {
         }
         if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
             applyDiscard(next);
-        } else if (HeadFilter.isFilterKey(key)) {
+        } else if (key[0] == RowTables.TRANSACTIONS) {
+transactions.applyChange(change);
+} else if (HeadFilter.isFilterKey(key)) {
             ByteBuffer filter = findPresentRecord(key, false);
             if (filter != null) {
                 HeadFilter.addHead(filter, change.key());

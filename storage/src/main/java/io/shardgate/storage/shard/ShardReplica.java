@@ -107,7 +107,12 @@ public final class ShardReplica {
         return rows != null && rows.cache().mayHaveFormat1Rows();
     }
 
-    /** Adds a write that may be uncommitted. */
+    /** The replica must not be damaged. */
+public TransactionTable getTransactions() {
+return getRows().cache().getTransactions();
+}
+
+/** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
         if (write.sequence() <= appendedSequence) {
             throw new IllegalStateException(

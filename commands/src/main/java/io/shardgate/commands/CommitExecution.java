@@ -1,0 +1,223 @@
+package io.shardgate.commands;
+
+import io.shardgate.commands.keyspace.KeyEntry;
+import java.util.Set;
+import io.shardgate.commands.idempotency.RequestRecord;
+import io.shardgate.commands.transaction.Intent;
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.idempotency.RetentionState;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.commands.transaction.TransactionRows;
+import io.shardgate.commands.keyspace.RowKeys;
+import java.util.Arrays;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.commands.execution.CommandExecution;
+import io.shardgate.commands.keyspace.KeyLock;
+import io.shardgate.commands.keyspace.LimitExceededException;
+import io.shardgate.protocol.RespValues;
+import java.util.ArrayList;
+import java.util.TreeSet;
+import io.shardgate.commands.keyspace.KeyLockedException;
+import static java.util.Objects.requireNonNull;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.commands.keyspace.Keyspace;
+import java.util.List;
+import io.shardgate.commands.idempotency.RequestAdmission;
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.protocol.command.TransactionReplies;
+import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
+/**
+ * One execution of a command of {@link CommitCommands}. Invariants: an attempt gets a decision only together with the record of its request
+ * ID, and never after an abort record; an intent exists exactly as long as the locks of its keys.
+ */
+final class CommitExecution {
+    private final RequestAdmission admission;
+    private final Keyspace keyspace;
+    private final RowBuffer rows;
+    private final WriteRequest request;
+    private final DataCommand command;
+    private final byte[] attemptId;
+    private final TimeBounds time;
+    private boolean dependsOnSequence;
+
+    CommitExecution(RequestAdmission admission, Keyspace keyspace, WriteRequest request, TimeBounds time) {
+        this.admission = admission;
+        this.keyspace = keyspace;
+        this.request = request;
+        this.time = time;
+        rows = keyspace.getRows();
+        command = request.getCommand();
+        attemptId = CommitCommands.getAttemptId(command);
+    }
+
+    /** Throws KeyLockedException if the command has to wait, and CommandException if it is refused. */
+    WriteResult executeCommand() {
+        int savepoint = rows.getSavepoint();
+        try {
+            return switch (command.type()) {
+                case TXNPREPARE -> createResult(prepareIntent());
+                case TXNDECIDE -> decideAttempt();
+                case TXNQUERY -> createResult(queryDecision());
+                case TXNRESOLVE -> createResult(resolveIntent());
+                default -> createResult(forgetDecisions());
+            };
+        } catch (KeyLockedException conflict) {
+            if (!request.isYielding() || !request.mustYieldTo(conflict.getLock())) {
+                throw conflict;
+            }
+            rows.rollBack(savepoint);
+            if (command.type() == CommandType.TXNDECIDE) {
+                // Another send of this command may still arrive.
+                admission.abortAttempt(rows, getHashTag(), attemptId, time);
+            }
+            return createResult(encodeRetryError());
+        } catch (LimitExceededException error) {
+            rows.rollBack(savepoint);
+            return createResult(RespWriter.encodeError(String.valueOf(error.getMessage())));
+        }
+    }
+
+    /** The keys are locked even if a step fails, because the home stores that failure as the result. */
+    private byte[] prepareIntent() {
+        byte[] intentKey = TransactionRows.createIntentKey(command.slot(), attemptId);
+        if (rows.findRecord(intentKey) != null) {
+            return encodeRetryError();
+        }
+        List<byte[]> keys = listDistinctKeys(command);
+        List<KeyEntry> entries = loadKeys(keys);
+        int savepoint = rows.getSavepoint();
+        byte[] vote = executeSteps(command.steps());
+        List<KeyEntry> changedEntries = loadKeys(keys);
+        rows.rollBack(savepoint);
+        for (int index = 0; index < keys.size(); index++) {
+            boolean changesListing = !entries.get(index).hasSameType(changedEntries.get(index));
+            KeyLock.lockKey(rows, entries.get(index).headKey(), CommitCommands.getPriority(command), changesListing);
+        }
+        saveRow(intentKey, new Intent(command, time.timeMillis()).encodeRow());
+        return RespValues.joinArray(List.of(vote));
+    }
+
+    private WriteResult decideAttempt() {
+        byte[] decisionKey = TransactionRows.createDecisionKey(command.slot(), attemptId);
+        Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
+        if (lookup.storedRecord() != null) {
+            WriteResult original = CommandEngine.answerDuplicate(lookup.storedRecord(), request);
+            byte[] reply = rows.findRecord(decisionKey) == null ? original.reply() : RespValues.joinArray(List.of(original.reply()));
+            return new WriteResult(reply, List.of(), original.sequence(), true, false, List.of());
+        }
+        List<byte[]> replies = new ArrayList<>(CommitCommands.listVotes(command));
+        if (replies.isEmpty() || RequestAdmission.isAttemptAborted(rows, getHashTag(), attemptId)) {
+            return createResult(encodeRetryError());
+        }
+        int savepoint = rows.getSavepoint();
+        // The decision precedes the steps, so that a write which exceeds its limit fails as a step.
+        saveRow(decisionKey, CommitCommands.getEncodedDecision(command));
+        replies.addFirst(executeSteps(command.steps()));
+        byte[] reply = TransactionReplies.mergeReplies(CommitCommands.getPartIndexes(command), replies);
+        boolean isCommitted = TransactionReplies.isSuccess(reply);
+        if (!isCommitted) {
+            rows.rollBack(savepoint);
+        }
+        lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
+        return createResult(isCommitted ? RespValues.joinArray(List.of(reply)) : reply);
+    }
+
+    private byte[] queryDecision() {
+        byte[] decision = rows.copyRow(TransactionRows.createDecisionKey(command.slot(), attemptId));
+        if (decision != null) {
+            return decision;
+        }
+        admission.abortAttempt(rows, getHashTag(), attemptId, time);
+        return RespValues.NULL;
+    }
+
+    private byte[] resolveIntent() {
+        byte[] intentKey = TransactionRows.createIntentKey(command.slot(), attemptId);
+        long committedSequence = CommitCommands.getPrepareSequence(command);
+        byte[] row = rows.copyRow(intentKey);
+        if (row == null) {
+            return encodeInteger(committedSequence == CommitCommands.ABORT_SEQUENCE ? CommitCommands.NO_INTENT : confirmAbsence(committedSequence));
+        }
+        Intent intent = Intent.decodeRow(row);
+        boolean isCommitted = false;
+        for (byte[] key : listDistinctKeys(intent.prepare())) {
+            KeyLock lock = requireNonNull(KeyLock.findLock(rows, RowKeys.createHeadKey(key)), "lock of an intent's key");
+            isCommitted = lock.prepareSequence() == committedSequence;
+            lock.unlockKey(rows);
+        }
+        rows.deleteDescribedRow(intentKey, CommitCommands.getHomeKey(intent.prepare()));
+        if (isCommitted) {
+            byte[] reply = executeSteps(intent.prepare().steps().stream().filter(DataCommand::isWrite).toList());
+            if (!TransactionReplies.isSuccess(reply)) {
+                // The intent stays, and the cluster's status lists it.
+                rows.rollBack(0);
+                return reply;
+            }
+        }
+        return encodeInteger(CommitCommands.RESOLVED);
+    }
+
+    /** A deposed primary may never have had the intent. It cannot commit this change, so it does not acknowledge the resolution. */
+    private int confirmAbsence(long prepareSequence) {
+        TransactionRows.saveMarker(rows);
+        return rows.getLostHistory().hasLossAfter(prepareSequence) ? CommitCommands.POSSIBLY_LOST : CommitCommands.NO_INTENT;
+    }
+
+    private byte[] forgetDecisions() {
+        byte[][] arguments = command.arguments();
+        for (int index = 1; index + 1 < arguments.length; index += 2) {
+            byte[] key = TransactionRows.createDecisionKey(Slots.computeSlot(arguments[index]), arguments[index + 1]);
+            if (rows.findRecord(key) != null) {
+                rows.deleteRow(key);
+            }
+        }
+        return RespValues.OK;
+    }
+
+    private byte[] executeSteps(List<DataCommand> steps) {
+        CommandExecution execution = new CommandExecution(keyspace);
+        byte[] reply = execution.executeCommand(new DataCommand(CommandType.TXN, command.arguments(), command.slot(), true, steps));
+        dependsOnSequence = keyspace.hasExposedWriteSequence() || !execution.getSequenceOffsets().isEmpty();
+        return reply;
+    }
+
+    private void saveRow(byte[] key, byte[] value) {
+        if (!TransactionRows.hasMarker(rows)) {
+            TransactionRows.saveMarker(rows);
+        }
+        rows.putRow(key, value);
+    }
+
+    private List<KeyEntry> loadKeys(List<byte[]> keys) {
+        List<KeyEntry> entries = new ArrayList<>(keys.size());
+        keys.forEach(key -> entries.add(keyspace.loadKey(key)));
+        return entries;
+    }
+
+    private static List<byte[]> listDistinctKeys(DataCommand prepare) {
+        Set<byte[]> keys = new TreeSet<>(Arrays::compare);
+        keys.addAll(prepare.getKeys());
+        return List.copyOf(keys);
+    }
+
+    private byte[] getHashTag() {
+        return Slots.getHashTag(CommitCommands.getKey(command));
+    }
+
+    private byte[] encodeRetryError() {
+        return CommitCommands.encodeRetryError(Math.max(time.timeMillis(), RetentionState.loadState(rows).watermarkMillis()));
+    }
+
+    private static byte[] encodeInteger(int value) {
+        return new RespWriter().writeInteger(value).takeBytes();
+    }
+
+    /** Like a duplicate, a result without an entry does not prove that this node is still the primary. */
+private WriteResult createResult(byte[] reply) {
+        List<RowChange> changes = rows.collectChanges();
+        return new WriteResult(reply, changes, rows.getSequence() + (changes.isEmpty() ? 0 : 1), changes.isEmpty(), dependsOnSequence, List.of());
+    }
+}

@@ -1,0 +1,43 @@
+package io.shardgate.commands.transaction;
+
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.core.row.RowNumbers;
+import java.nio.ByteBuffer;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommitCommands;
+/**
+ * A participant's promise to run its steps if the home commits. Its keys are locked, so executing the steps again with the same time gives
+ * the result with which it has voted.
+ */
+public record Intent(DataCommand prepare, long timeMillis) {
+    public static Intent decodeRow(byte[] row) {
+        ByteBuffer input = ByteBuffer.wrap(row).position(Integer.BYTES);
+        long timeMillis = input.getLong();
+        byte[][] arguments = new byte[RowNumbers.readInt(input)][];
+        for (int index = 0; index < arguments.length; index++) {
+            arguments[index] = new byte[RowNumbers.readInt(input)];
+            input.get(arguments[index]);
+        }
+        return new Intent(CommandTable.parseRouterCommand(arguments), timeMillis);
+    }
+
+    static int readTimeoutMillis(byte[] row) {
+        return ByteBuffer.wrap(row).getInt();
+    }
+
+    /** Returns the timeout in 4 bytes, the time in 8, and the arguments, each after its length. */
+    public byte[] encodeRow() {
+        byte[][] arguments = prepare.arguments();
+        int byteCount = Integer.BYTES + Long.BYTES + RowNumbers.getEncodedLength(arguments.length);
+        for (byte[] argument : arguments) {
+            byteCount += RowNumbers.getEncodedLength(argument.length) + argument.length;
+        }
+        ByteBuffer output = ByteBuffer.allocate(byteCount).putInt((int) CommitCommands.getTimeoutMillis(prepare)).putLong(timeMillis);
+        RowNumbers.writeNumber(output, arguments.length);
+        for (byte[] argument : arguments) {
+            RowNumbers.writeNumber(output, argument.length);
+            output.put(argument);
+        }
+        return output.array();
+    }
+}

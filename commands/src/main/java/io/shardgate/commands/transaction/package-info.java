@@ -1,0 +1,2 @@
+/** The rows of transactions on several slots. */
+package io.shardgate.commands.transaction;

@@ -1,0 +1,169 @@
+package io.shardgate.router.transaction;
+
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.router.dispatch.CallResult;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.dispatch.RequestOrigin;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.shardgate.protocol.command.CommitCommands;
+import java.util.function.Consumer;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.core.runtime.Environment;
+import java.util.List;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.shardgate.protocol.command.CommitCommands.Attempt;
+/**
+ * Creates and prepares the attempts of one transaction. Invariant: all attempts have one priority, so the transaction eventually is the
+ * oldest and wins every conflict.
+ */
+final class Attempts {
+    private static final int MIN_TIMEOUT_MILLIS = 250;
+    private static final int MAX_TIMEOUT_MILLIS = 16_000;
+    private static final int PRIORITY_RANDOM_BITS = 12;
+    private static final int MAX_BACKOFF_SHIFT = 5;
+
+    /**
+     * The outcome of the first phase.
+     *
+     * @param votes for each prepared part, its reply and its prepare sequence
+     * @param failure the result of a part that has not voted. The router has then released all locks
+     */
+    record Votes(Attempt attempt, List<CallResult> votes, @Nullable CallResult failure) {}
+
+    final TransactionContext context;
+    final TransactionResolver resolver;
+    final ShardRequest request;
+    final TransactionPlan plan;
+    private final long startNanos;
+    private final long priority;
+    private long attemptStartNanos;
+    private long minTimeMillis;
+    private int timeoutMillis = MIN_TIMEOUT_MILLIS;
+    private int retryCount;
+private long retainedBytes;
+
+    Attempts(TransactionContext context, TransactionResolver resolver, ShardRequest request, TransactionPlan plan) {
+        this.context = context;
+        this.resolver = resolver;
+        this.request = request;
+        this.plan = plan;
+        Environment environment = context.environment();
+        startNanos = environment.getNanoTime();
+        attemptStartNanos = startNanos;
+        // The time of the request ID keeps the priority over the retries of a client.
+        long nowMillis = environment.getWallClockMillis();
+        byte[] requestId = request.requestId();
+        long beginMillis = requestId == null ? nowMillis : Math.min(nowMillis, RequestIds.findTimeMillis(requestId).orElse(nowMillis));
+        priority = beginMillis << PRIORITY_RANDOM_BITS | environment.getRandom().nextInt(1 << PRIORITY_RANDOM_BITS);
+    }
+
+    int getRetryCount() {
+        return retryCount;
+    }
+
+    /** Starts an attempt, and prepares the parts from {@code firstPartIndex} on in parallel. */
+    void prepareParts(int firstPartIndex, Consumer<Votes> callback) {
+        Environment environment = context.environment();
+        attemptStartNanos = environment.getNanoTime();
+        byte[] attemptId = RequestIds.generateUuidV7(Math.max(environment.getWallClockMillis(), minTimeMillis), environment.getRandom());
+        new VoteCollector(new Attempt(attemptId, plan.getKey(0), priority, timeoutMillis), firstPartIndex, callback).sendPrepares();
+    }
+
+    /** Runs {@code nextAttempt} after a random delay. {@code reply} has ended the last attempt. */
+    void scheduleRetry(byte[] reply, Runnable nextAttempt) {
+        Environment environment = context.environment();
+        if (CommitCommands.isRetryError(reply)) {
+            minTimeMillis = Math.max(minTimeMillis, CommitCommands.getMinTimeMillis(reply));
+        }
+        // With a fixed timeout, a transaction between distant or slow groups would be reported and aborted in each attempt.
+        long attemptMillis = NANOSECONDS.toMillis(environment.getNanoTime() - attemptStartNanos);
+        timeoutMillis = Math.clamp(2 * attemptMillis, timeoutMillis, Math.min(4 * timeoutMillis, MAX_TIMEOUT_MILLIS));
+        releaseResults();
+context.metrics().retryCounter().accept(1);
+        long maxDelayNanos = MILLISECONDS.toNanos(1) << Math.min(retryCount++, MAX_BACKOFF_SHIFT);
+        environment.scheduleTask(environment.getRandom().nextLong(maxDelayNanos), () -> {
+            recordWait();
+            nextAttempt.run();
+        });
+    }
+
+    /** Lets the connection judge the age of the whole transaction. The dispatcher knows only that of each part, and applies the verdict. */
+    void recordWait() {
+        RequestOrigin origin = request.origin();
+        if (origin != null) {
+            origin.stallObserver().recordWait(context.environment().getNanoTime() - startNanos);
+            origin.stallObserver().isAbandoned(startNanos);
+        }
+    }
+
+    /** Charges the connection for the reply of a part until {@link #releaseResults}. A reply above the limit becomes an error. */
+    CallResult retainResult(CallResult result) {
+        int byteCount = result.reply().length;
+        if (byteCount > Limits.MAX_TXN_PART_REPLY_BYTES) {
+            return result.withReply(RespWriter.encodeError(
+                    Limits.formatSizeError("one slot's reply in a transaction", byteCount, Limits.MAX_TXN_PART_REPLY_BYTES)));
+        }
+        addRetainedBytes(byteCount);
+        return result;
+    }
+
+    void releaseResults() {
+        addRetainedBytes(-retainedBytes);
+    }
+
+    private void addRetainedBytes(long deltaBytes) {
+        retainedBytes += deltaBytes;
+        if (request.origin() != null) {
+            request.origin().credit().getAccount().addBytes(deltaBytes);
+        }
+    }
+
+    private final class VoteCollector {
+        private final Attempt attempt;
+        private final int firstPartIndex;
+        private final Consumer<Votes> callback;
+        private final CallResult[] votes;
+        private final List<byte[]> lockedKeys = new ArrayList<>();
+        private int resultCount;
+        private @Nullable CallResult failure;
+
+        VoteCollector(Attempt attempt, int firstPartIndex, Consumer<Votes> callback) {
+            this.attempt = attempt;
+            this.firstPartIndex = firstPartIndex;
+            this.callback = callback;
+            votes = new CallResult[plan.parts().size() - firstPartIndex];
+        }
+
+        void sendPrepares() {
+            for (int index = 0; index < votes.length; index++) {
+                int voteIndex = index;
+                DataCommand prepare = CommitCommands.createPrepare(attempt, plan.parts().get(firstPartIndex + index), votes.length > 1);
+                context.submitPart(request, prepare, result -> addResult(voteIndex, result));
+            }
+        }
+
+        private void addResult(int voteIndex, CallResult result) {
+            // The resend of a prepare command gets a retry error if an earlier send has stored the intent.
+            if (!result.isError() || CommitCommands.isRetryError(result.reply())) {
+                lockedKeys.add(plan.getKey(firstPartIndex + voteIndex));
+            }
+            if (!result.isError()) {
+                votes[voteIndex] = retainResult(result.withReply(RespValues.splitArray(result.reply()).getFirst()));
+            } else if (failure == null || CommitCommands.isRetryError(failure.reply())) {
+                failure = result;
+            }
+            if (failure != null) {
+                lockedKeys.forEach(key -> resolver.dropIntent(key, attempt.attemptId(), _ -> {}));
+                lockedKeys.clear();
+            }
+            if (++resultCount == votes.length) {
+                callback.accept(new Votes(attempt, failure == null ? List.of(votes) : List.of(), failure));
+            }
+        }
+    }
+}

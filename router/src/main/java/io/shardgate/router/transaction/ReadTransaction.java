@@ -1,0 +1,106 @@
+package io.shardgate.router.transaction;
+
+import io.shardgate.protocol.RespValues;
+import java.util.Arrays;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.router.dispatch.CallResult;
+import java.util.function.IntFunction;
+import java.util.List;
+import io.shardgate.protocol.command.InternalCommands;
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import io.shardgate.protocol.command.TransactionReplies;
+import java.util.function.Consumer;
+/**
+ * Reads several slots. Invariant: there is an instant during the request at which all keys had the returned values.
+ *
+ * <p>An attempt reads every part, and afterwards checks that no key has changed. After repeated conflicts it locks the keys instead, and
+ * then checks that no lock was released before all were taken.
+ */
+final class ReadTransaction {
+    private static final int OPTIMISTIC_ATTEMPT_COUNT = 3;
+
+    private final Attempts attempts;
+    private final TransactionPlan plan;
+    private final Consumer<CallResult> callback;
+
+    /** False once a group has refused the locks, for its space or its format level. */
+    private boolean canLock = true;
+
+    ReadTransaction(Attempts attempts, Consumer<CallResult> callback) {
+        this.attempts = attempts;
+        this.callback = callback;
+        plan = attempts.plan;
+    }
+
+    void startAttempt() {
+        if (canLock && attempts.getRetryCount() >= OPTIMISTIC_ATTEMPT_COUNT) {
+            attempts.prepareParts(0, this::handleVotes);
+        } else {
+            readParts(plan.parts()::get, this::validateReads);
+        }
+    }
+
+    private void validateReads(List<CallResult> reads) {
+        readParts(partIndex -> createValidation(partIndex, reads.get(partIndex).sequence()), validations -> {
+            if (validations.stream().allMatch(result -> Arrays.equals(result.reply(), RespValues.EMPTY_ARRAY))) {
+                completeTransaction(reads, validations.getFirst().sequence());
+            } else {
+                retryAfterConflict();
+            }
+        });
+    }
+
+    private DataCommand createValidation(int partIndex, long sequence) {
+        return InternalCommands.createExec(
+                plan.parts().get(partIndex).getKeys().stream().map(key -> new InternalCommands.Watch(key, sequence)).toList(),
+                List.of());
+    }
+
+    /** Ends the transaction instead of calling {@code resultHandler} if a part gets no reply from a node. */
+    private void readParts(IntFunction<DataCommand> commands, Consumer<List<CallResult>> resultHandler) {
+        PartResults.collectResults(
+                plan.parts().size(),
+                (receiver, partIndex) -> attempts.context.submitPart(attempts.request, commands.apply(partIndex), result -> receiver.accept(attempts.retainResult(result))),
+                results -> results.stream()
+                        .filter(result -> result.sequence() == NO_SEQUENCE)
+                        .findFirst()
+                        .ifPresentOrElse(callback, () -> resultHandler.accept(results)));
+    }
+
+    private void handleVotes(Attempts.Votes outcome) {
+        CallResult failure = outcome.failure();
+        if (failure == null) {
+            releaseLocks(outcome);
+        } else if (failure.sequence() != NO_SEQUENCE || failure.status() == CallResult.Status.NOSPACE) {
+            canLock = CommitCommands.isRetryError(failure.reply());
+            attempts.scheduleRetry(failure.reply(), this::startAttempt);
+        } else {
+            callback.accept(failure);
+        }
+    }
+
+    private void releaseLocks(Attempts.Votes outcome) {
+        PartResults.collectResults(
+                plan.parts().size(),
+                (receiver, partIndex) -> attempts.resolver.dropIntent(plan.getKey(partIndex), outcome.attempt().attemptId(), receiver),
+                releases -> {
+                    if (releases.stream().allMatch(result -> PartResults.hasInteger(result, CommitCommands.RESOLVED))) {
+                        completeTransaction(outcome.votes(), releases.getFirst().sequence());
+                    } else {
+                        retryAfterConflict();
+                    }
+                });
+    }
+
+    private void retryAfterConflict() {
+        attempts.scheduleRetry(RespValues.NULL, this::startAttempt);
+    }
+
+    private void completeTransaction(List<CallResult> results, long homeSequence) {
+        List<byte[]> replies = results.stream().map(CallResult::reply).toList();
+        
+        byte[] reply = TransactionReplies.mergeReplies(plan.partIndexes(), replies);
+        callback.accept(new CallResult(CallResult.Status.EXECUTED, reply, homeSequence).asTransactionResult());
+    }
+}

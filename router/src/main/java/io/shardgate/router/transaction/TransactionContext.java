@@ -1,0 +1,68 @@
+package io.shardgate.router.transaction;
+
+import io.shardgate.router.routing.RoutingTable;
+import static java.util.Objects.requireNonNull;
+import java.util.function.ObjIntConsumer;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.admission.AdmissionLimits;
+import java.util.function.BiConsumer;
+import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.dispatch.RequestOrigin;
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import java.util.function.Consumer;
+/**
+ * What the transactions of one router share.
+ *
+ * @param submitter routes a request of one slot
+ * @param resultListener gets the result and the cluster slot of each part
+ */
+record TransactionContext(
+        Environment environment,
+        RoutingTable routes,
+        BiConsumer<ShardRequest, Consumer<CallResult>> submitter,
+        ObjIntConsumer<CallResult> resultListener,
+        TransactionMetrics metrics) {
+    private static final long INTERNAL_TIMEOUT_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS;
+
+    int computeShardId(byte[] key) {
+        return routes.getPools().computeShardId(key);
+    }
+
+    /** Sends a write for which no client waits. */
+    void submitInternal(DataCommand command, Consumer<CallResult> callback) {
+        int shardId = computeShardId(CommitCommands.getKey(command));
+        long deadlineNanos = environment.getNanoTime() + INTERNAL_TIMEOUT_NANOS;
+        submitter.accept(ShardRequest.createInternal(shardId, command, NO_SEQUENCE, null, deadlineNanos), callback);
+    }
+
+    /** Sends {@code command} as a fresh part of {@code transaction}. Only a decide command takes effect, so only it gets the request ID. */
+    void submitPart(ShardRequest transaction, DataCommand command, Consumer<CallResult> callback) {
+        byte[] key = requireNonNull(command.findFirstKey());
+        int shardId = computeShardId(key);
+        boolean isDecide = command.type() == CommandType.TXNDECIDE;
+        RequestOrigin origin = transaction.origin();
+        ShardRequest request = new ShardRequest(
+                shardId,
+                command,
+                shardId == transaction.shardId() ? transaction.tokenSequence() : NO_SEQUENCE,
+                NO_SEQUENCE,
+                !command.isWrite(),
+                isDecide ? transaction.requestId() : null,
+                transaction.deadlineNanos(),
+                transaction.isPipelined(),
+                origin == null || isDecide ? origin : origin.withoutPlainWrite(),
+                // The flow of the router's own requests never has a backlog on a node.
+                isDecide ? 0 : transaction.clientHash(),
+                transaction.clientDeadlineNanos());
+        submitter.accept(request, result -> {
+            if (transaction.isOrdered()) {
+                resultListener.accept(result, routes.getPools().computeClusterSlot(key));
+            }
+            callback.accept(result);
+        });
+    }
+}

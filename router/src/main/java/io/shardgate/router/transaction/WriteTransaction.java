@@ -1,0 +1,95 @@
+package io.shardgate.router.transaction;
+
+import io.shardgate.protocol.RespValues;
+import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.util.Arrays;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.router.dispatch.CallResult;
+import java.util.List;
+import io.shardgate.protocol.command.CommitDecision;
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import java.util.function.Consumer;
+import io.shardgate.router.dispatch.CallResult.Status;
+import io.shardgate.protocol.command.CommitDecision.Participant;
+import io.shardgate.protocol.command.CommitCommands.Attempt;
+/**
+ * Drives the two-phase commit of one transaction. Invariants: only the home's reply becomes a successful or failed {@code TXN} reply, and
+ * the router drops intents only of an attempt that can no longer commit.
+ */
+final class WriteTransaction {
+    private static final byte[] COMMIT_PREFIX = "*1\r\n".getBytes(US_ASCII);
+    private static final byte[] UNKNOWN_COMMAND_PREFIX = "-ERR unknown command".getBytes(US_ASCII);
+
+    private final Attempts attempts;
+    private final TransactionPlan plan;
+    private final Consumer<CallResult> callback;
+
+    WriteTransaction(Attempts attempts, Consumer<CallResult> callback) {
+        this.attempts = attempts;
+        this.callback = callback;
+        plan = attempts.plan;
+    }
+
+    void startAttempt() {
+        attempts.prepareParts(1, this::handleVotes);
+    }
+
+    private void handleVotes(Attempts.Votes outcome) {
+        CallResult failure = outcome.failure();
+        if (failure == null) {
+            decideAttempt(outcome.attempt(), outcome.votes());
+        } else if (CommitCommands.isRetryError(failure.reply())) {
+            attempts.scheduleRetry(failure.reply(), this::startAttempt);
+        } else if (RespValues.hasPrefix(failure.reply(), UNKNOWN_COMMAND_PREFIX)) {
+            callback.accept(CallResult.createCommandError(CommitCommands.UPGRADE_ERROR));
+        } else {
+            failUnlessDuplicate(outcome.attempt(), new CallResult(failure.status(), failure.reply(), NO_SEQUENCE));
+        }
+    }
+
+    /** The retry of a finished transaction gets its stored reply, even if a participant is out of space or down. */
+    private void failUnlessDuplicate(Attempt attempt, CallResult failure) {
+        if (attempts.request.requestId() == null || (failure.status() != Status.NOSPACE && failure.status() != Status.CLUSTERDOWN)) {
+            callback.accept(failure);
+            return;
+        }
+        sendDecide(attempt, new CommitDecision(attempt.homeKey(), List.of()), List.of(), result ->
+                callback.accept(CommitCommands.isRetryError(result.reply()) ? failure : result.asTransactionResult()));
+    }
+
+    private void decideAttempt(Attempt attempt, List<CallResult> votes) {
+        List<Participant> participants = new ArrayList<>();
+        List<byte[]> replies = new ArrayList<>();
+        for (CallResult vote : votes) {
+            participants.add(new Participant(plan.getKey(1 + participants.size()), vote.sequence()));
+            replies.add(vote.reply());
+        }
+        CommitDecision decision = new CommitDecision(attempt.homeKey(), participants);
+        sendDecide(attempt, decision, replies, result -> handleDecideResult(attempt.attemptId(), decision, result));
+    }
+
+    private void sendDecide(Attempt attempt, CommitDecision decision, List<byte[]> votes, Consumer<CallResult> resultHandler) {
+        attempts.recordWait();
+        attempts.context.submitPart(
+                attempts.request,
+                CommitCommands.createDecide(attempt, plan.command(), plan.parts().getFirst(), plan.partIndexes(), decision, votes),
+                resultHandler);
+    }
+
+    private void handleDecideResult(byte[] attemptId, CommitDecision decision, CallResult result) {
+        byte[] reply = result.reply();
+        if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
+            attempts.resolver.applyDecision(attemptId, decision, () -> {});
+            reply = Arrays.copyOfRange(reply, COMMIT_PREFIX.length, reply.length);
+        } else if (result.status() != Status.TIMEOUT && result.status() != Status.INDETERMINATE) {
+            // After an unknown outcome, the participants report their intents instead.
+            decision.participants().forEach(participant -> attempts.resolver.dropIntent(participant.key(), attemptId, _ -> {}));
+        }
+        if (CommitCommands.isRetryError(reply)) {
+            attempts.scheduleRetry(reply, this::startAttempt);
+        } else {
+            callback.accept(result.withReply(reply).asTransactionResult());
+        }
+    }
+}

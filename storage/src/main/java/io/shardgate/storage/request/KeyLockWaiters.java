@@ -1,0 +1,154 @@
+package io.shardgate.storage.request;
+
+import java.util.Optional;
+import io.shardgate.commands.keyspace.KeyLock;
+import java.util.LinkedHashMap;
+import io.shardgate.storage.state.ShardState;
+import io.shardgate.core.runtime.CoalescedTask;
+import java.util.Map;
+import io.shardgate.core.runtime.Peer;
+import java.util.function.LongConsumer;
+import io.shardgate.protocol.admission.AdmissionLimits;
+import java.util.ArrayList;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.state.ShardPhase;
+import java.util.function.Consumer;
+import io.shardgate.storage.shard.StoreView;
+import io.shardgate.storage.state.GroupState;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.storage.shard.CacheMissException;
+import java.util.List;
+import java.util.function.Predicate;
+import io.shardgate.storage.shard.ShardReplica;
+/**
+ * The requests that wait for the key lock of a transaction. Invariant: a cycle of waits ends, because a request whose transaction holds
+ * other locks waits only briefly for one lock of an older transaction, and then aborts its attempt. Safety does not depend on this class.
+ */
+final class KeyLockWaiters {
+    /** Well below a router's smallest limit on its unanswered writes. Further requests wait in their routers. */
+    private static final int MAX_WAITER_COUNT = 32;
+
+    /** Without a deadlock, a lock is usually released within this time, so contention alone aborts few attempts. */
+    private static final long CHECK_INTERVAL_NANOS = 10 * NodeContext.MILLISECOND;
+
+    private record LockId(int shardId, long prepareSequence) {}
+
+    private record Waiter(StorageRequest call, long priority) {}
+
+    /** {@code waiters} ascend by priority. */
+    private record WaitQueue(LockId lockId, KeyLock lock, long startNanos, List<Waiter> waiters) {}
+
+    private final NodeContext context;
+    private final GroupState state;
+    private final Responder responder;
+    private final Consumer<StorageRequest> dispatcher;
+    private final CoalescedTask releaseTask;
+    private final CoalescedTask checkTask;
+    private final LongConsumer waitCounter;
+    private final Map<LockId, WaitQueue> queuesByLockId = new LinkedHashMap<>();
+
+    KeyLockWaiters(NodeContext context, GroupState state, Responder responder, Consumer<StorageRequest> dispatcher) {
+        this.context = context;
+        this.state = state;
+        this.responder = responder;
+        this.dispatcher = dispatcher;
+        releaseTask = new CoalescedTask(context.environment(), () -> releaseWaiters(false));
+        checkTask = new CoalescedTask(context.environment(), this::checkWaiters);
+        waitCounter = context.getMetrics().createCounter("shardgate_key_lock_waits_total", "Waits of requests for a key that a transaction has locked");
+    }
+
+    /** Dispatches {@code call} again when {@code lock} is released, or refuses it. */
+    void addWaiter(StorageRequest call, KeyLock lock) {
+        List<Waiter> waiters = queuesByLockId
+                .computeIfAbsent(new LockId(call.getShardId(), lock.prepareSequence()), lockId -> new WaitQueue(lockId, lock, context.getNanoTime(), new ArrayList<>()))
+                .waiters;
+        waitCounter.accept(1);
+long priority = call.isWrite() ? call.getWriteRequest().getLockPriority() : Long.MIN_VALUE;
+        int index = waiters.size();
+        while (index > 0 && waiters.get(index - 1).priority > priority) {
+            index--;
+        }
+        waiters.add(index, new Waiter(call, priority));
+        if (waiters.size() > MAX_WAITER_COUNT) {
+            responder.sendRefusal(waiters.removeLast().call, RefusalReason.LOCKED);
+        }
+        checkTask.scheduleRun(CHECK_INTERVAL_NANOS);
+        // A worker thread may have found the lock in an outdated view.
+        requestRelease();
+    }
+
+    /** Reports that a lock may have been released. */
+    void requestRelease() {
+        if (!queuesByLockId.isEmpty()) {
+            releaseTask.deferRun();
+        }
+    }
+
+    /** Returns the routers of the requests that wait in the shard. */
+    List<Peer> listRouters(int shardId) {
+        return queuesByLockId.values().stream()
+                .filter(queue -> queue.lockId.shardId == shardId)
+                .flatMap(queue -> queue.waiters.stream())
+                .map(waiter -> waiter.call.router)
+                .distinct()
+                .toList();
+    }
+
+    /** Reports that a shard may have a new owner. */
+void handleShardChange() {
+if (!queuesByLockId.isEmpty()) {
+context.environment().deferTask(() -> releaseWaiters(true));
+}
+}
+
+/** With {@code includesUnknown}, it also dispatches the waiters of a lock that the event loop cannot look up. */
+private void releaseWaiters(boolean includesUnknown) {
+        for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
+            if (!findLockState(queue, true).orElse(!includesUnknown)) {
+                boolean blocksReads = findLockState(queue, false).orElse(!includesUnknown);
+                removeCalls(queue, call -> call.isWrite() || !blocksReads).forEach(dispatcher);
+            }
+        }
+    }
+
+    private void checkWaiters() {
+        releaseWaiters(true);
+        long nowNanos = context.getNanoTime();
+        for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
+            removeCalls(queue, call -> nowNanos - call.readNanos >= AdmissionLimits.MAX_BURST_NANOS || call.isExpired(nowNanos))
+                    .forEach(call -> responder.sendRefusal(call, RefusalReason.LOCKED));
+            if (nowNanos - queue.startNanos >= CHECK_INTERVAL_NANOS) {
+                for (StorageRequest call : removeCalls(queue, call -> call.isWrite() && call.getWriteRequest().mustYieldTo(queue.lock))) {
+                    call.getWriteRequest().enableYielding();
+                    dispatcher.accept(call);
+                }
+            }
+        }
+        if (!queuesByLockId.isEmpty()) {
+            checkTask.scheduleRun(CHECK_INTERVAL_NANOS);
+        }
+    }
+
+    private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<StorageRequest> filter) {
+        List<StorageRequest> calls = new ArrayList<>();
+        queue.waiters.removeIf(waiter -> filter.test(waiter.call) && calls.add(waiter.call));
+        if (!calls.isEmpty() && queue.waiters.isEmpty()) {
+            queuesByLockId.remove(queue.lockId);
+        }
+        return calls;
+    }
+
+    /** Returns whether the lock is held, if that is known. */
+private Optional<Boolean> findLockState(WaitQueue queue, boolean includesUncommitted) {
+        ShardState shard = state.findShard(queue.lockId.shardId);
+        if (shard == null || !shard.getPhase().hasStore() || shard.getPhase() == ShardPhase.HANDED_OFF || shard.isDamaged()) {
+            return Optional.empty();
+        }
+        ShardReplica replica = shard.getReplica();
+        try {
+            return Optional.of(queue.lock.isHeldIn(includesUncommitted ? replica.createAppendedReader(null) : replica.createCommittedReader(StoreView.MAX_PLAYER_BYTES)));
+        } catch (CacheMissException _) {
+            return Optional.empty();
+        }
+    }
+}
