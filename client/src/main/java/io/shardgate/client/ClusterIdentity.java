@@ -33,7 +33,7 @@ final class ClusterIdentity {
     /** Returns {@link #UNKNOWN_SHARD_ID} unless the command is in one known pool. The router then names its pool or refuses it. */
     int findShardId(DataCommand command) {
         try {
-            return pools.getPoolOfCommand(command).getShardId(command.slot());
+            return pools.getShardId(pools.getPoolOfCommand(command), command.slot());
         } catch (UnknownPoolException | CommandException e) {
             return UNKNOWN_SHARD_ID;
         }
@@ -60,7 +60,7 @@ final class ClusterIdentity {
         if (routerShardCount < 1 || routerShardCount > Slots.SLOT_COUNT) {
             throw new MalformedReplyException("MULTIPLEX returned invalid shardCount=" + routerShardCount);
         }
-        if (pools.getShardCount() == 0) {
+        if (pools.getRootCount() == 0) {
             clusterId = routerClusterId;
             pools = PoolTable.createInitial(routerClusterId, (int) routerShardCount);
             notifyAll();
@@ -81,7 +81,7 @@ final class ClusterIdentity {
     /** Waits for the first handshake. */
     synchronized void awaitRouter(Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (pools.getShardCount() == 0) {
+        while (pools.getRootCount() == 0) {
             long remainingNanos = deadlineNanos - System.nanoTime();
             if (isPasswordRefused) {
                 throw new NotAppliedException(lastError);

@@ -92,7 +92,7 @@ public final class MoveCommands {
     AdminResult drainGroup(DrainGroup command) throws AdminCommandException {
         Group group = state.requireGroup(command.groupId());
         List<Integer> pinnedIds = state.shardPins.listShardIds().stream()
-                .filter(shardId -> state.getShards().get(shardId).isInOrEntering(group))
+                .filter(shardId -> state.getShard(shardId).isInOrEntering(group))
                 .toList();
         if (!pinnedIds.isEmpty()) {
             throw new AdminCommandException("groupId=" + group.id + " has the pinned shards " + pinnedIds

@@ -210,7 +210,7 @@ public final class RecoveryCommands {
     /** The lost group may have moved the shard any number of times, so the clock bounds its generation. */
     private void adoptShard(Group group, int shardId) {
         long generation =
-                Math.max(state.getShards().get(shardId).getRoute().generation() + 1, context.getWallClockSeconds());
+                Math.max(state.getShard(shardId).getRoute().generation() + 1, context.getWallClockSeconds());
         state.learnShardRoute(new ShardRoute(shardId, generation, group.id));
     }
 
@@ -256,7 +256,7 @@ public final class RecoveryCommands {
         long commitIndex =
                 requireNonNull(group.findServingPrimary()).getHeartbeat().commitIndex();
         return !shard.holderId().isEmpty()
-                && !hasLostHandoff(group, state.getShards().get(shard.shardId()))
+                && !hasLostHandoff(group, state.getShard(shard.shardId()))
                 && !group.listNodes(node -> node.isActive()
                                 && node.getHeartbeat().commitIndex() >= commitIndex
                                 && (node.getHeartbeat().storeHealth() == null

@@ -213,8 +213,7 @@ public final class StatusBuilder {
                 shard.id,
                 shard.getRoute().groupId(),
                 shard.getRoute().generation(),
-                pool.getFirstSlot(shard.id),
-                pool.getLastSlot(shard.id),
+                pool.getSlots(shard.id).firstSlot(), pool.getSlots(shard.id).lastSlot(),
                 shard.isActivated()
                         && owner != null
                         && !tracker.conflicts.isContested(shard.id)

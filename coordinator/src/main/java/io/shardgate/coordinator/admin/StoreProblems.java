@@ -61,7 +61,7 @@ record StoreProblems(ClusterState state) {
     }
 
     private boolean hasIntactCopy(int shardId) {
-        Shard shard = shardId < state.getShards().size() ? state.getShards().get(shardId) : null;
+        Shard shard = state.findShard(shardId);
         Group owner =
                 shard == null ? null : state.getGroups().get(shard.getRoute().groupId());
         return owner != null

@@ -278,7 +278,7 @@ public final class TopologyCommands {
     private boolean isAwaitedByImport(Group source) {
         Set<Integer> formerShardIds = listReports(source)
                 .map(report -> report.route().shardId())
-                .filter(shardId -> state.getShards().get(shardId).getMoves().isEmpty())
+                .filter(shardId -> state.getShard(shardId).getMoves().isEmpty())
                 .collect(Collectors.toSet());
         return state.getGroups().values().stream()
                 .filter(group -> group.id != source.id)

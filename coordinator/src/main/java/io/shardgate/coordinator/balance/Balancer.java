@@ -245,8 +245,8 @@ public final class Balancer {
 
     private boolean isEligibleTarget(int shardId, int groupId) {
         Group target = requireNonNull(state.getGroups().get(groupId));
-        return tracker.findWaitReason(state.getShards().get(shardId), target).isEmpty()
-                && MoveTargets.findRefusal(state, state.getShards().get(shardId), target)
+        return tracker.findWaitReason(state.getShard(shardId), target).isEmpty()
+                && MoveTargets.findRefusal(state, state.getShard(shardId), target)
                         .isEmpty();
     }
 
@@ -273,7 +273,7 @@ public final class Balancer {
 
     private double sumCurrentLoad(Group group) {
         return group.getShardIds().stream()
-                .mapToDouble(shardId -> state.getShards().get(shardId).load.getOperationsPerSecond())
+                .mapToDouble(shardId -> state.getShard(shardId).load.getOperationsPerSecond())
                 .sum();
     }
 
@@ -332,7 +332,7 @@ public final class Balancer {
                     estimate.minFreeBytes = capacity.minFreeBytes();
                 });
         for (Move move : group.getMoves()) {
-            long sizeBytes = state.getShards().get(move.getPlan().shardId()).getSizeBytes();
+            long sizeBytes = state.getShard(move.getPlan().shardId()).getSizeBytes();
             if (move.getPlan().source().groupId() == group.id) {
                 estimate.freeBytes += sizeBytes;
             } else if (move.getProgress().phase() == Phase.COPYING) {

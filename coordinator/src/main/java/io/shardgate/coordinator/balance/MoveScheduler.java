@@ -94,7 +94,7 @@ public final class MoveScheduler {
     private void abortMisdirectedMoves(Group target) {
         for (Move move : target.getMoves()) {
             String refusal = RegionRules.findMoveRefusal(
-                    state.getShards().get(move.getPlan().shardId()), target);
+                    state.getShard(move.getPlan().shardId()), target);
             if (move.getPlan().target().groupId() == target.id && !refusal.isEmpty()) {
                 tracker.abortMove(move, refusal);
             }
@@ -105,7 +105,7 @@ public final class MoveScheduler {
     private void evacuateShards(Group source) {
         int maxMoveCount = context.settings.maxMovesPerGroup();
         for (int shardId : source.getShardIds()) {
-            Shard shard = state.getShards().get(shardId);
+            Shard shard = state.getShard(shardId);
             if (source.getMoves().size() >= maxMoveCount) {
                 return;
             } else if ((!source.isDraining() && source.isInRegion(shard.getBoundRegion()))

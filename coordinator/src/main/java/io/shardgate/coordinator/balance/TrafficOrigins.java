@@ -59,14 +59,14 @@ final class TrafficOrigins {
 
     void closeInterval(ClusterState state, long intervalMillis, long nowMillis) {
         reportsByRouter.values().removeIf(received -> nowMillis - received.receivedAtMillis() > REPORT_VALIDITY_MILLIS);
-        Map<String, double[]> countsByRegion =
-                sumRequestCounts(state.getShards().size(), intervalMillis);
+        Map<String, Map<Integer, Double>> countsByRegion =
+                sumRequestCounts( intervalMillis);
         for (Shard shard : state.getShards()) {
             String topRegion = "";
             double topCount = 0;
             double reportedCount = 0;
-            for (Map.Entry<String, double[]> region : countsByRegion.entrySet()) {
-                double count = region.getValue()[shard.id];
+            for (Map.Entry<String, Map<Integer, Double>> region : countsByRegion.entrySet()) {
+                double count = region.getValue().getOrDefault(shard.id, 0.0);
                 reportedCount += count;
                 if (count > topCount) {
                     topCount = count;
@@ -101,18 +101,14 @@ final class TrafficOrigins {
                 : latest;
     }
 
-    /** Scales each router's latest report to {@code intervalMillis}. The arrays are indexed by shard ID. */
-    private Map<String, double[]> sumRequestCounts(int shardCount, long intervalMillis) {
-        Map<String, double[]> countsByRegion = new TreeMap<>();
+    /** Scales each router's latest report to {@code intervalMillis}. The inner maps are by shard ID. */
+    private Map<String, Map<Integer, Double>> sumRequestCounts(long intervalMillis) {
+        Map<String, Map<Integer, Double>> countsByRegion = new TreeMap<>();
         for (ReceivedReport received : reportsByRouter.values()) {
             TrafficReport report = received.report();
-            double[] counts = countsByRegion.computeIfAbsent(report.region(), _ -> new double[shardCount]);
-            for (int index = 0; index < report.shardIds().size(); index++) {
-                int shardId = report.shardIds().get(index);
-                if (shardId < shardCount) {
-                    counts[shardId] +=
-                            (double) report.requestCounts().get(index) * intervalMillis / report.elapsedMillis();
-                }
+            Map<Integer, Double> counts = countsByRegion.computeIfAbsent(report.region(), _ -> new HashMap<>());
+for (int index = 0; index < report.shardIds().size(); index++) {
+counts.merge(report.shardIds().get(index), (double) report.requestCounts().get(index) * intervalMillis / report.elapsedMillis(), Double::sum);
             }
         }
         return countsByRegion;

@@ -58,7 +58,7 @@ public final class DirectoryAdvice {
     public static void handleDeletionRequest(ClusterState state, Peer sender, DeletionRequest request) {
         List<ShardRoute> owners = request.shardIds().stream()
                 .filter(shardId -> hasLiveOwner(state, shardId))
-                .map(shardId -> state.getShards().get(shardId).getRoute())
+                .map(shardId -> state.getShard(shardId).getRoute())
                 .toList();
         if (request.clusterId() == state.getClusterId() && !owners.isEmpty()) {
             List<ShardLoss> losses = owners.stream()

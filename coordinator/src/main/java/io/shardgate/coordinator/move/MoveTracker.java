@@ -118,7 +118,7 @@ public final class MoveTracker {
 
     /** Requires that {@link #findWaitReason} finds none. */
     public Move startMove(MoveShard command, Initiator initiator, long requestId) {
-        Shard shard = state.getShards().get(command.shardId());
+        Shard shard = state.getShard(command.shardId());
         Group source = requireNonNull(state.getGroups().get(shard.getRoute().groupId()));
         Group target = requireNonNull(state.getGroups().get(command.targetGroupId()));
         MovePlan plan = new MovePlan(
@@ -314,7 +314,7 @@ public final class MoveTracker {
     /** Ends {@code move} according to the owner that a forced recovery has put into the shard map. */
     public void endMoveOfRecoveredSource(Move move) {
         MovePlan plan = move.getPlan();
-        boolean hasMoved = state.getShards().get(plan.shardId()).getRoute().groupId()
+        boolean hasMoved = state.getShard(plan.shardId()).getRoute().groupId()
                 != plan.source().groupId();
         endMove(
                 move,
@@ -326,7 +326,7 @@ public final class MoveTracker {
     /** After a forced recovery, a source may know nothing of a shard that it handed off. */
     private void endMovesOfDroppedShards(Group group, List<ShardReport> reports) {
         for (Move move : group.listOutgoingMoves()) {
-            Shard shard = state.getShards().get(move.getPlan().shardId());
+            Shard shard = state.getShard(move.getPlan().shardId());
             if (shard.getRoute().generation() > move.getPlan().generation()
                     && reports.stream().noneMatch(report -> report.route().shardId() == shard.id)) {
                 Group target = state.getGroups().get(move.getPlan().target().groupId());
@@ -360,7 +360,7 @@ public final class MoveTracker {
 
     private void endMove(Move move, MoveProgress last, Phase phase, String reason) {
         MovePlan plan = move.getPlan();
-        Shard shard = state.getShards().get(plan.shardId());
+        Shard shard = state.getShard(plan.shardId());
         shard.removeMove(move);
         shard.setLastMoveEndedAtMillis(context.getMillis());
         listGroups(plan).forEach(group -> group.removeMove(move));
@@ -383,7 +383,7 @@ public final class MoveTracker {
     private Move addMove(MoveRecord stored) {
         Move move = new Move(context, stored);
         MovePlan plan = move.getPlan();
-        Shard shard = state.getShards().get(plan.shardId());
+        Shard shard = state.getShard(plan.shardId());
         moves.put(new MoveKey(plan), move);
         highestMoveId = Math.max(highestMoveId, plan.moveId());
         if (move.requestId != 0) {

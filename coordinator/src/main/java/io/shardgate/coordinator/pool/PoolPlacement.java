@@ -34,7 +34,7 @@ public final class PoolPlacement {
             pools.add(new PoolDefinition(
                     pool.name(),
                     identity,
-                    extended.getShardCount(),
+                    extended.getRootCount(),
                     pool.shardCount(),
                     List.of(),
                     pool.region(),

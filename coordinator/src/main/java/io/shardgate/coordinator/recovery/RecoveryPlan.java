@@ -134,7 +134,7 @@ final class RecoveryPlan {
     private boolean hasKnownHistory(Answer answer, int shardId) {
         ShardView view = requireNonNull(answer.findView(shardId));
         return view.route().generation()
-                        <= state.getShards().get(shardId).getRoute().generation()
+                        <= state.getShard(shardId).getRoute().generation()
                 && state.recoveryRecords.listLostRanges(shardId).containsAll(view.lostRanges());
     }
 
@@ -151,7 +151,7 @@ final class RecoveryPlan {
     /** Returns the highest sequence of the shard that anyone knows of, in any history. */
     long findHighestSequence(int shardId) {
         return Stream.of(
-                        Stream.of(state.getShards().get(shardId).getSequence()),
+                        Stream.of(state.getShard(shardId).getSequence()),
                         listEarlierLostRanges(shardId, Long.MAX_VALUE).stream().map(SequenceRange::last),
                         streamViews(answers, shardId).map(ShardView::sequence),
                         answers.stream()

@@ -68,7 +68,7 @@ public final class CapacityCheck {
     public static String findDrainShortage(ClusterState state, Group source) {
         return findTotalShortage(
                 state,
-                source.getShardIds().stream().map(state.getShards()::get).toList(),
+                source.getShardIds().stream().map(state::getShard).toList(),
                 shard -> RegionRules.listEvacuationTargets(state, shard));
     }
 
@@ -103,7 +103,7 @@ public final class CapacityCheck {
 
         boolean canContinue = !source.getMoves().isEmpty()
                 || source.getShardIds().stream()
-                        .map(state.getShards()::get)
+                        .map(state::getShard)
                         .anyMatch(shard -> RegionRules.listEvacuationTargets(state, shard).stream()
                                 .anyMatch(target -> !target.getMoves().isEmpty()
                                         || findMoveShortage(state, shard, target)
@@ -114,7 +114,7 @@ public final class CapacityCheck {
     /** Checks that the empty {@code node} can hold the shards of {@code group}, even if its space is low afterwards. */
     public static String findRebuildShortage(ClusterState state, Group group, Node node) {
         long sizeBytes = group.getShardIds().stream()
-                .mapToLong(shardId -> state.getShards().get(shardId).getSizeBytes())
+                .mapToLong(shardId -> state.getShard(shardId).getSizeBytes())
                 .sum();
         return findShortage(node, new Demand(sizeBytes, group.getShardIds().size()), 0.25);
     }
@@ -189,7 +189,7 @@ public final class CapacityCheck {
         for (Move move : target.getMoves()) {
             if (move.getPlan().target().groupId() == target.id
                     && move.getProgress().phase() == Phase.COPYING) {
-                long sizeBytes = state.getShards().get(move.getPlan().shardId()).getSizeBytes();
+                long sizeBytes = state.getShard(move.getPlan().shardId()).getSizeBytes();
                 demand = demand.addShard(Math.max(sizeBytes, move.getProgress().totalBytes())
                         - move.getProgress().copiedBytes());
             }

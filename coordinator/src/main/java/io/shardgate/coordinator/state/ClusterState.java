@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import java.util.Collection;
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.PoolsRecord;
@@ -33,7 +34,11 @@ public final class ClusterState {
 
     final Map<String, Node> nodes = new HashMap<>();
     private final NavigableMap<Integer, Group> groups = new TreeMap<>();
-    private final List<Shard> shards = new ArrayList<>();
+    /** The shards that are not split, by ID. Together they have each slot once. */
+private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
+/** Also has the split shards, which records of moves may still name. */
+private final Map<Integer, Shard> knownShards = new HashMap<>();
+
     public final RecoveryRecords recoveryRecords;
     public final AppointmentHistory appointments;
     public final PrimaryPins primaryPins;
@@ -85,9 +90,11 @@ public final class ClusterState {
         return Collections.unmodifiableNavigableMap(groups);
     }
 
-    public List<Shard> getShards() {
-        return Collections.unmodifiableList(shards);
-    }
+    /** Returns the shards that are not split, in the order of their IDs. */
+public Collection<Shard> getShards() { return Collections.unmodifiableCollection(shards.values()); }
+
+/** Unlike {@link #findShard}, this also returns a shard that is split, or that has no route yet. */
+public Shard getShard(int shardId) { return knownShards.computeIfAbsent(shardId, Shard::new); }
 
     public ClusterRecord getRecord() {
         return cluster;
@@ -108,7 +115,7 @@ public final class ClusterState {
     /** Stores {@code newCluster}, and derives the shards and their initial placement from it. */
     public void saveCluster(ClusterRecord newCluster) {
         if (newCluster.clusterId() != cluster.clusterId()) {
-            shards.clear();
+            shards.clear(); knownShards.clear();
             groups.values().forEach(group -> group.shardIds.clear());
         }
         cluster = newCluster;
@@ -161,7 +168,7 @@ public final class ClusterState {
     }
 
     public List<Shard> listShards(PoolDefinition pool) {
-        return List.copyOf(shards.subList(pool.firstShardId(), pool.firstShardId() + pool.shardCount()));
+        return shards.values().stream().filter(shard -> pool.containsShard(shard.id)).toList();
     }
 
     public @Nullable Group findGroupOf(String nodeId) {
@@ -186,7 +193,7 @@ public final class ClusterState {
     }
 
     public @Nullable Shard findShard(int shardId) {
-        return shardId >= 0 && shardId < shards.size() ? shards.get(shardId) : null;
+        return shards.get(shardId);
     }
 
     public Shard requireShard(int shardId) throws AdminCommandException {
@@ -210,19 +217,19 @@ public final class ClusterState {
         int highestGroupId = Stream.of(
                         groups.keySet().stream(),
                         cluster.removedGroupIds().stream(),
-                        shards.stream().map(shard -> shard.getRoute().groupId()))
+                        shards.values().stream().map(shard -> shard.getRoute().groupId()))
                 .flatMap(groupIds -> groupIds)
                 .max(Comparator.naturalOrder())
                 .orElse(-1);
         boolean isGroupMissing = cluster.hasPlacedShards()
-                && shards.stream().anyMatch(shard -> shard.getRoute().generation() == 0);
+                && shards.values().stream().anyMatch(shard -> shard.getRoute().generation() == 0);
         return highestGroupId + 1 + (isGroupMissing ? SKIPPED_GROUP_ID_COUNT : 0);
     }
 
     public Group addGroup(GroupRecord initial) {
         Group group = new Group(initial, nodes, context.writer, context.getMetadataEpoch());
         indexGroup(group);
-        shards.stream()
+        shards.values().stream()
                 .filter(shard -> shard.getRoute().groupId() == group.id)
                 .forEach(shard -> group.shardIds.add(shard.id));
         context.writer.putEntry(initial);
@@ -270,17 +277,15 @@ public final class ClusterState {
             return List.of();
         }
         return group.getShardIds().stream()
-                .filter(shardId -> shards.get(shardId).getRoute().generation() == 1)
+                .filter(shardId -> getShard(shardId).getRoute().generation() == 1)
                 .toList();
     }
 
     private void createShards() {
-        int shardCount = createPoolTable().getShardCount();
+        int shardCount = createPoolTable().getRootCount();
         List<Integer> groupIds = cluster.initialGroupIds();
         for (int shardId = 0; shardId < shardCount; shardId++) {
-            if (shardId == shards.size()) {
-                shards.add(new Shard(shardId));
-            }
+            shards.put(shardId, getShard(shardId));
             if (!groupIds.isEmpty() && shardId < ClusterIds.getDefaultShardCount(getClusterId())) {
                 applyRoute(new ShardRoute(shardId, 1, groupIds.get(shardId % groupIds.size())));
             }

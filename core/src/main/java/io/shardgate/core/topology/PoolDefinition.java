@@ -1,5 +1,6 @@
 package io.shardgate.core.topology;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.codec.Tag;
 import java.util.Comparator;
 import java.util.List;
@@ -59,4 +60,7 @@ public record PoolDefinition(
         return new PoolDefinition(
                 name, identity, firstShardId, shardCount, initialGroupIds, region, bindingVersion, sequence);
     }
+
+
+public boolean containsShard(int shardId) { int rootId = ShardIds.getRootId(shardId); return firstShardId <= rootId && rootId < firstShardId + shardCount; }
 }

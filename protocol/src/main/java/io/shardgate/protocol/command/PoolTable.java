@@ -1,5 +1,12 @@
 package io.shardgate.protocol.command;
 
+import java.util.HashSet;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.ShardIds;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.ClusterIds;
@@ -12,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps keys to the shards of a cluster. In a cluster with pools, a hash tag that starts with {@code @NAME:} selects a pool, and
- * every other key is in the default pool. Pools are only appended, so an outdated table lacks pools but is never wrong.
+ * every other key is in the default pool. Pools are only appended, so an outdated table lacks pools or splits but is never wrong.
  * Instances are immutable.
  */
 public final class PoolTable {
@@ -26,19 +33,15 @@ public final class PoolTable {
 
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,32}");
 
-    /** Consecutive shards that divide their own 16,384 slots among them. */
+    /** Consecutive root shards that divide their own 16,384 slots among them. */
     public record Pool(int index, String name, int firstShardId, int shardCount) {
-        public int getShardId(int slot) {
+        public int getRootId(int slot) {
             return firstShardId + Slots.getShardId(slot, shardCount);
         }
 
-        public int getFirstSlot(int shardId) {
-            return Slots.getFirstSlot(shardId - firstShardId, shardCount);
-        }
-
-        public int getLastSlot(int shardId) {
-            return Slots.getLastSlot(shardId - firstShardId, shardCount);
-        }
+        public SlotRange getSlots(int shardId) {
+ int rootIndex = ShardIds.getRootId(shardId) - firstShardId;
+ return ShardIds.getSlots(shardId, new SlotRange(Slots.getFirstSlot(rootIndex, shardCount), Slots.getLastSlot(rootIndex, shardCount))); }
 
         /** Returns a number for {@code slot} that is unique among the slots of all pools. */
         public int getClusterSlot(int slot) {
@@ -50,7 +53,9 @@ public final class PoolTable {
     private final Pool[] pools;
     private final byte[][] tagPrefixes;
 
-    private PoolTable(boolean hasPools, Pool... pools) {
+    private final Set<Integer> splitShardIds;
+
+private PoolTable(boolean hasPools, Set<Integer> splitShardIds, Pool... pools) { this.splitShardIds = splitShardIds;
         this.hasPools = hasPools;
         this.pools = pools;
         tagPrefixes = new byte[pools.length][];
@@ -59,7 +64,7 @@ public final class PoolTable {
 
     /** Returns the table that has only the default pool. */
     public static PoolTable createInitial(long clusterId, int defaultShardCount) {
-        return new PoolTable(ClusterIds.hasPools(clusterId), new Pool(0, DEFAULT_POOL_NAME, 0, defaultShardCount));
+        return new PoolTable(ClusterIds.hasPools(clusterId), Set.of(), new Pool(0, DEFAULT_POOL_NAME, 0, defaultShardCount));
     }
 
     /**
@@ -68,7 +73,7 @@ public final class PoolTable {
      * @throws IllegalArgumentException if the name is invalid or in use, or if a limit is exceeded
      */
     public PoolTable withPool(String name, int shardCount) {
-        int freeShardCount = MAX_SHARD_COUNT - getShardCount();
+        int freeShardCount = MAX_SHARD_COUNT - getRootCount();
         if (!hasPools) {
             throw new IllegalArgumentException(
                     "the cluster was created without --pool, so '@' has no meaning in its keys, and a pool could hide some of them");
@@ -86,9 +91,38 @@ public final class PoolTable {
                             + freeShardCount + " that remain of the cluster's limit of " + MAX_SHARD_COUNT);
         }
         Pool[] extended = Arrays.copyOf(pools, pools.length + 1);
-        extended[pools.length] = new Pool(pools.length, name, getShardCount(), shardCount);
-        return new PoolTable(true, extended);
-    }
+        extended[pools.length] = new Pool(pools.length, name, getRootCount(), shardCount);
+        return new PoolTable(true, splitShardIds, extended); }
+
+/** Returns this table with exactly the shards of {@code shardIds} replaced by their children. */
+public PoolTable withSplitShards(Collection<Integer> shardIds) { return new PoolTable(hasPools, new HashSet<>(shardIds), pools); }
+
+/** Returns this table with every ancestor of {@code shardIds} split too. */
+public PoolTable withShards(Collection<Integer> shardIds) {
+  List<Integer> addedIds = shardIds.stream().flatMap(shardId -> ShardIds.streamPath(shardId).skip(1).boxed()).filter(shardId -> !isSplit(shardId)).toList();
+  return addedIds.isEmpty() ? this : withSplitShards(Stream.concat(splitShardIds.stream(), addedIds.stream()).toList());
+}
+
+public boolean isSplit(int shardId) { return !splitShardIds.isEmpty() && splitShardIds.contains(shardId); }
+
+/** Returns the shards that are not split, in the order of their pools and slots. */
+public List<Integer> listShardIds() { return IntStream.range(0, getRootCount()).flatMap(rootId -> ShardIds.streamLeaves(rootId, this::isSplit)).boxed().toList(); }
+
+public SlotRange getSlots(int shardId) { return getPoolOfShard(shardId).getSlots(shardId); }
+
+/** Returns {@code shardId}, or if that is split, its descendant that contains {@code slot} or is nearest to it. */
+public int findLeafId(int shardId, int slot) {
+  int leafId = shardId;
+  for (SlotRange slots = null; isSplit(leafId); ) {
+    slots = slots == null ? getSlots(leafId) : slots;
+    int childIndex = slot <= slots.getHalf(0).lastSlot() ? 0 : 1;
+    slots = slots.getHalf(childIndex);
+    leafId = ShardIds.getChildId(leafId, childIndex);
+  }
+  return leafId;
+}
+
+public int getShardId(Pool pool, int slot) { return findLeafId(pool.getRootId(slot), slot); }
 
     /** Returns whether the cluster was created with pools, even if this table lists none yet. */
     public boolean hasPools() {
@@ -103,8 +137,8 @@ public final class PoolTable {
         return pools.length;
     }
 
-    /** Returns the number of shards in all pools. */
-    public int getShardCount() {
+    /** Returns the number of root shards in all pools. */
+    public int getRootCount() {
         Pool last = pools[pools.length - 1];
         return last.firstShardId() + last.shardCount();
     }
@@ -122,7 +156,7 @@ public final class PoolTable {
 
     public Pool getPoolOfShard(int shardId) {
         int index = pools.length - 1;
-        while (pools[index].firstShardId() > shardId) {
+        while (pools[index].firstShardId() > ShardIds.getRootId(shardId)) {
             index--;
         }
         return pools[index];
@@ -130,7 +164,7 @@ public final class PoolTable {
 
     /** Returns the shard of a result of {@link Pool#getClusterSlot}. */
     public int getShardId(int clusterSlot) {
-        return pools[clusterSlot / Slots.SLOT_COUNT].getShardId(clusterSlot % Slots.SLOT_COUNT);
+        return getShardId(pools[clusterSlot / Slots.SLOT_COUNT], clusterSlot % Slots.SLOT_COUNT);
     }
 
     /** Throws {@link UnknownPoolException} like {@link #getPoolOfKey}. */
@@ -140,7 +174,7 @@ public final class PoolTable {
 
     /** Throws {@link UnknownPoolException} like {@link #getPoolOfKey}. */
     public int computeShardId(byte[] key) {
-        return getPoolOfKey(key).getShardId(Slots.computeSlot(key));
+        return getShardId(getPoolOfKey(key), Slots.computeSlot(key));
     }
 
     /** Throws {@link UnknownPoolException} if the hash tag of {@code key} names a pool that this table lacks. */

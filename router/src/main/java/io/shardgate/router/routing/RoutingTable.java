@@ -89,7 +89,7 @@ public final class RoutingTable {
     private void setPools(PoolTable newPools) {
         Shard[] formerShards = shards;
         pools = newPools;
-        shards = new Shard[newPools.getShardCount()];
+        shards = new Shard[newPools.getRootCount()];
         Arrays.setAll(shards, shardId -> shardId < formerShards.length ? formerShards[shardId] : new Shard());
     }
 

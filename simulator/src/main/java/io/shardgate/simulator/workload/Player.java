@@ -38,7 +38,7 @@ public final class Player {
 
     Player(int number, PoolTable.Pool pool) {
         hashTag = (pool.index() == 0 ? "{p" : "{@" + pool.name() + ":p") + number + "}";
-        shardId = pool.getShardId(Slots.computeSlot(hashTag.getBytes(StandardCharsets.US_ASCII)));
+        shardId = pool.getRootId(Slots.computeSlot(hashTag.getBytes(StandardCharsets.US_ASCII)));
         profileKey = hashTag + ":profile";
         inventoryKey = hashTag + ":inventory";
         bagKey = hashTag + ":bag";

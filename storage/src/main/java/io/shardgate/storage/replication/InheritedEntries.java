@@ -1,5 +1,7 @@
 package io.shardgate.storage.replication;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
@@ -7,7 +9,7 @@ import java.util.BitSet;
 
 /** The entries that take effect with a new primary's first commit. An earlier primary may have acknowledged any of them. */
 final class InheritedEntries {
-    private final BitSet changedShardIds = new BitSet();
+    private final Set<Integer> changedShardIds = new HashSet<>();
     private boolean mayChangeAnyShard;
 
     InheritedEntries(ReplicatedLog log, long commitIndex) {
@@ -15,7 +17,7 @@ final class InheritedEntries {
         for (long index = commitIndex + 1; index <= log.getLastIndex() && !mayChangeAnyShard; index++) {
             byte[] payload = log.getEntry(index).payload();
             if (ShardWrite.isWrite(payload)) {
-                changedShardIds.set(ShardWrite.readShardId(payload));
+                changedShardIds.add(ShardWrite.readShardId(payload));
             } else {
                 mayChangeAnyShard = mayChangeShards(ControlEntry.decodePayload(payload));
             }
@@ -23,7 +25,7 @@ final class InheritedEntries {
     }
 
     boolean mayChangeShard(int shardId) {
-        return mayChangeAnyShard || shardId < 0 || changedShardIds.get(shardId);
+        return mayChangeAnyShard || shardId < 0 || changedShardIds.contains(shardId);
     }
 
     private static boolean mayChangeShards(ControlEntry control) {

@@ -1,5 +1,8 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.protocol.ShardIds;
+import io.netty.util.collection.IntObjectHashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -55,7 +58,7 @@ public final class GroupState {
     private final Listener listener;
     private final int maxFormatLevel;
     private final LogCursor cursor;
-    private @Nullable ShardState[] shardsById = new ShardState[0];
+    private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
     private final List<ShardState> shards = new ArrayList<>();
     /** The index of the last entry that has taken effect. */
     private long commitIndex;
@@ -105,7 +108,7 @@ public final class GroupState {
     }
 
     public @Nullable ShardState findShard(int shardId) {
-        return shardId >= 0 && shardId < shardsById.length ? shardsById[shardId] : null;
+        return shardsById.get(ShardIds.computeHashKey(shardId));
     }
 
     /** Returns the shard whose rows are in {@code storeId}, if any. */
@@ -144,7 +147,7 @@ public final class GroupState {
     /** Replaces the state. A shard whose store the node lacks is damaged. */
     public void restoreSnapshot(GroupSnapshot snapshot) {
         shards.clear();
-        Arrays.fill(shardsById, null);
+        shardsById.clear();
         snapshot.shards().forEach(saved -> attachReplica(addShard(new ShardState(saved))));
         formatLevel = Math.max(FormatLevels.MIN_SUPPORTED, snapshot.formatLevel());
         pools = Objects.requireNonNullElse(snapshot.pools(), PoolCatalog.EMPTY);
@@ -445,10 +448,7 @@ public final class GroupState {
     }
 
     private ShardState addShard(ShardState shard) {
-        if (shard.getShardId() >= shardsById.length) {
-            shardsById = Arrays.copyOf(shardsById, shard.getShardId() * 2 + 1);
-        }
-        shardsById[shard.getShardId()] = shard;
+        shardsById.put(ShardIds.computeHashKey(shard.getShardId()), shard);
         shards.add(shard);
         return shard;
     }

@@ -1,5 +1,8 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Disk;
@@ -87,7 +90,13 @@ public record MemberData(
                 member, log, replicas, state, new LogCompactor(context, log, state, replicas, saved), excludedPosition);
     }
 
-    private static LogStore openLog(Disk disk, GroupSnapshot saved) {
+    /** Returns the slots of a shard that the group holds. Until its trim, the store of a child also has rows of other slots. */
+public SlotRange getSlots(int shardId) {
+ long clusterId = member.getClusterId();
+ return state.getPools().extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId))).getSlots(shardId);
+}
+
+private static LogStore openLog(Disk disk, GroupSnapshot saved) {
         LogStore store = disk.openLog();
         long index = saved.index();
         boolean isContinuous = store.getFirstIndex() == index + 1
