@@ -209,8 +209,7 @@ public final class RecoveryCommands {
 
     /** The lost group may have moved the shard any number of times, so the clock bounds its generation. */
     private void adoptShard(Group group, int shardId) {
-        long generation =
-                Math.max(state.getShard(shardId).getRoute().generation() + 1, context.getWallClockSeconds());
+        long generation = Math.max(state.getShard(shardId).getRoute().generation() + 1, context.getWallClockSeconds());
         state.learnShardRoute(new ShardRoute(shardId, generation, group.id));
     }
 

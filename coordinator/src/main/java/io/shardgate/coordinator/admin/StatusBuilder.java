@@ -213,7 +213,8 @@ public final class StatusBuilder {
                 shard.id,
                 shard.getRoute().groupId(),
                 shard.getRoute().generation(),
-                pool.getSlots(shard.id).firstSlot(), pool.getSlots(shard.id).lastSlot(),
+                pool.getSlots(shard.id).firstSlot(),
+                pool.getSlots(shard.id).lastSlot(),
                 shard.isActivated()
                         && owner != null
                         && !tracker.conflicts.isContested(shard.id)

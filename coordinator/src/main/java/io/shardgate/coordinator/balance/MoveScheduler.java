@@ -93,8 +93,8 @@ public final class MoveScheduler {
     /** The binding of a pool, or the region of {@code target}, may have changed since a move began. */
     private void abortMisdirectedMoves(Group target) {
         for (Move move : target.getMoves()) {
-            String refusal = RegionRules.findMoveRefusal(
-                    state.getShard(move.getPlan().shardId()), target);
+            String refusal =
+                    RegionRules.findMoveRefusal(state.getShard(move.getPlan().shardId()), target);
             if (move.getPlan().target().groupId() == target.id && !refusal.isEmpty()) {
                 tracker.abortMove(move, refusal);
             }

@@ -59,8 +59,7 @@ final class TrafficOrigins {
 
     void closeInterval(ClusterState state, long intervalMillis, long nowMillis) {
         reportsByRouter.values().removeIf(received -> nowMillis - received.receivedAtMillis() > REPORT_VALIDITY_MILLIS);
-        Map<String, Map<Integer, Double>> countsByRegion =
-                sumRequestCounts( intervalMillis);
+        Map<String, Map<Integer, Double>> countsByRegion = sumRequestCounts(intervalMillis);
         for (Shard shard : state.getShards()) {
             String topRegion = "";
             double topCount = 0;
@@ -107,8 +106,11 @@ final class TrafficOrigins {
         for (ReceivedReport received : reportsByRouter.values()) {
             TrafficReport report = received.report();
             Map<Integer, Double> counts = countsByRegion.computeIfAbsent(report.region(), _ -> new HashMap<>());
-for (int index = 0; index < report.shardIds().size(); index++) {
-counts.merge(report.shardIds().get(index), (double) report.requestCounts().get(index) * intervalMillis / report.elapsedMillis(), Double::sum);
+            for (int index = 0; index < report.shardIds().size(); index++) {
+                counts.merge(
+                        report.shardIds().get(index),
+                        (double) report.requestCounts().get(index) * intervalMillis / report.elapsedMillis(),
+                        Double::sum);
             }
         }
         return countsByRegion;

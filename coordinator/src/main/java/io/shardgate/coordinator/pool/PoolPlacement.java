@@ -32,14 +32,7 @@ public final class PoolPlacement {
             long identity = context.getWallClockMillis() << IDENTITY_RANDOM_BITS
                     | context.createRandomId() % (1 << IDENTITY_RANDOM_BITS);
             pools.add(new PoolDefinition(
-                    pool.name(),
-                    identity,
-                    extended.getRootCount(),
-                    pool.shardCount(),
-                    List.of(),
-                    pool.region(),
-                    0,
-                    0));
+                    pool.name(), identity, extended.getRootCount(), pool.shardCount(), List.of(), pool.region(), 0, 0));
             try {
                 extended = extended.withPool(pool.name(), pool.shardCount());
             } catch (IllegalArgumentException e) {

@@ -133,8 +133,7 @@ final class RecoveryPlan {
     /** The log of an empty group from after a restored backup has undone writes. */
     private boolean hasKnownHistory(Answer answer, int shardId) {
         ShardView view = requireNonNull(answer.findView(shardId));
-        return view.route().generation()
-                        <= state.getShard(shardId).getRoute().generation()
+        return view.route().generation() <= state.getShard(shardId).getRoute().generation()
                 && state.recoveryRecords.listLostRanges(shardId).containsAll(view.lostRanges());
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.state;
 
-import java.util.Collection;
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.PoolsRecord;
@@ -17,7 +16,7 @@ import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.command.PoolTable;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,9 +34,9 @@ public final class ClusterState {
     final Map<String, Node> nodes = new HashMap<>();
     private final NavigableMap<Integer, Group> groups = new TreeMap<>();
     /** The shards that are not split, by ID. Together they have each slot once. */
-private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
-/** Also has the split shards, which records of moves may still name. */
-private final Map<Integer, Shard> knownShards = new HashMap<>();
+    private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
+    /** Also has the split shards, which records of moves may still name. */
+    private final Map<Integer, Shard> knownShards = new HashMap<>();
 
     public final RecoveryRecords recoveryRecords;
     public final AppointmentHistory appointments;
@@ -91,10 +90,14 @@ private final Map<Integer, Shard> knownShards = new HashMap<>();
     }
 
     /** Returns the shards that are not split, in the order of their IDs. */
-public Collection<Shard> getShards() { return Collections.unmodifiableCollection(shards.values()); }
+    public Collection<Shard> getShards() {
+        return Collections.unmodifiableCollection(shards.values());
+    }
 
-/** Unlike {@link #findShard}, this also returns a shard that is split, or that has no route yet. */
-public Shard getShard(int shardId) { return knownShards.computeIfAbsent(shardId, Shard::new); }
+    /** Unlike {@link #findShard}, this also returns a shard that is split, or that has no route yet. */
+    public Shard getShard(int shardId) {
+        return knownShards.computeIfAbsent(shardId, Shard::new);
+    }
 
     public ClusterRecord getRecord() {
         return cluster;
@@ -115,7 +118,8 @@ public Shard getShard(int shardId) { return knownShards.computeIfAbsent(shardId,
     /** Stores {@code newCluster}, and derives the shards and their initial placement from it. */
     public void saveCluster(ClusterRecord newCluster) {
         if (newCluster.clusterId() != cluster.clusterId()) {
-            shards.clear(); knownShards.clear();
+            shards.clear();
+            knownShards.clear();
             groups.values().forEach(group -> group.shardIds.clear());
         }
         cluster = newCluster;
@@ -168,7 +172,9 @@ public Shard getShard(int shardId) { return knownShards.computeIfAbsent(shardId,
     }
 
     public List<Shard> listShards(PoolDefinition pool) {
-        return shards.values().stream().filter(shard -> pool.containsShard(shard.id)).toList();
+        return shards.values().stream()
+                .filter(shard -> pool.containsShard(shard.id))
+                .toList();
     }
 
     public @Nullable Group findGroupOf(String nodeId) {

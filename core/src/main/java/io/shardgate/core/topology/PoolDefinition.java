@@ -1,7 +1,7 @@
 package io.shardgate.core.topology;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.protocol.ShardIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +61,8 @@ public record PoolDefinition(
                 name, identity, firstShardId, shardCount, initialGroupIds, region, bindingVersion, sequence);
     }
 
-
-public boolean containsShard(int shardId) { int rootId = ShardIds.getRootId(shardId); return firstShardId <= rootId && rootId < firstShardId + shardCount; }
+    public boolean containsShard(int shardId) {
+        int rootId = ShardIds.getRootId(shardId);
+        return firstShardId <= rootId && rootId < firstShardId + shardCount;
+    }
 }

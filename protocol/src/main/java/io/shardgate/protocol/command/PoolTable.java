@@ -1,20 +1,20 @@
 package io.shardgate.protocol.command;
 
-import java.util.HashSet;
-import io.shardgate.protocol.SlotRange;
-import io.shardgate.protocol.ShardIds;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.SlotRange;
 import io.shardgate.protocol.Slots;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +40,11 @@ public final class PoolTable {
         }
 
         public SlotRange getSlots(int shardId) {
- int rootIndex = ShardIds.getRootId(shardId) - firstShardId;
- return ShardIds.getSlots(shardId, new SlotRange(Slots.getFirstSlot(rootIndex, shardCount), Slots.getLastSlot(rootIndex, shardCount))); }
+            int rootIndex = ShardIds.getRootId(shardId) - firstShardId;
+            return ShardIds.getSlots(
+                    shardId,
+                    new SlotRange(Slots.getFirstSlot(rootIndex, shardCount), Slots.getLastSlot(rootIndex, shardCount)));
+        }
 
         /** Returns a number for {@code slot} that is unique among the slots of all pools. */
         public int getClusterSlot(int slot) {
@@ -55,7 +58,8 @@ public final class PoolTable {
 
     private final Set<Integer> splitShardIds;
 
-private PoolTable(boolean hasPools, Set<Integer> splitShardIds, Pool... pools) { this.splitShardIds = splitShardIds;
+    private PoolTable(boolean hasPools, Set<Integer> splitShardIds, Pool... pools) {
+        this.splitShardIds = splitShardIds;
         this.hasPools = hasPools;
         this.pools = pools;
         tagPrefixes = new byte[pools.length][];
@@ -64,7 +68,8 @@ private PoolTable(boolean hasPools, Set<Integer> splitShardIds, Pool... pools) {
 
     /** Returns the table that has only the default pool. */
     public static PoolTable createInitial(long clusterId, int defaultShardCount) {
-        return new PoolTable(ClusterIds.hasPools(clusterId), Set.of(), new Pool(0, DEFAULT_POOL_NAME, 0, defaultShardCount));
+        return new PoolTable(
+                ClusterIds.hasPools(clusterId), Set.of(), new Pool(0, DEFAULT_POOL_NAME, 0, defaultShardCount));
     }
 
     /**
@@ -92,37 +97,57 @@ private PoolTable(boolean hasPools, Set<Integer> splitShardIds, Pool... pools) {
         }
         Pool[] extended = Arrays.copyOf(pools, pools.length + 1);
         extended[pools.length] = new Pool(pools.length, name, getRootCount(), shardCount);
-        return new PoolTable(true, splitShardIds, extended); }
+        return new PoolTable(true, splitShardIds, extended);
+    }
 
-/** Returns this table with exactly the shards of {@code shardIds} replaced by their children. */
-public PoolTable withSplitShards(Collection<Integer> shardIds) { return new PoolTable(hasPools, new HashSet<>(shardIds), pools); }
+    /** Returns this table with exactly the shards of {@code shardIds} replaced by their children. */
+    public PoolTable withSplitShards(Collection<Integer> shardIds) {
+        return new PoolTable(hasPools, new HashSet<>(shardIds), pools);
+    }
 
-/** Returns this table with every ancestor of {@code shardIds} split too. */
-public PoolTable withShards(Collection<Integer> shardIds) {
-  List<Integer> addedIds = shardIds.stream().flatMap(shardId -> ShardIds.streamPath(shardId).skip(1).boxed()).filter(shardId -> !isSplit(shardId)).toList();
-  return addedIds.isEmpty() ? this : withSplitShards(Stream.concat(splitShardIds.stream(), addedIds.stream()).toList());
-}
+    /** Returns this table with every ancestor of {@code shardIds} split too. */
+    public PoolTable withShards(Collection<Integer> shardIds) {
+        List<Integer> addedIds = shardIds.stream()
+                .flatMap(shardId -> ShardIds.streamPath(shardId).skip(1).boxed())
+                .filter(shardId -> !isSplit(shardId))
+                .toList();
+        return addedIds.isEmpty()
+                ? this
+                : withSplitShards(
+                        Stream.concat(splitShardIds.stream(), addedIds.stream()).toList());
+    }
 
-public boolean isSplit(int shardId) { return !splitShardIds.isEmpty() && splitShardIds.contains(shardId); }
+    public boolean isSplit(int shardId) {
+        return !splitShardIds.isEmpty() && splitShardIds.contains(shardId);
+    }
 
-/** Returns the shards that are not split, in the order of their pools and slots. */
-public List<Integer> listShardIds() { return IntStream.range(0, getRootCount()).flatMap(rootId -> ShardIds.streamLeaves(rootId, this::isSplit)).boxed().toList(); }
+    /** Returns the shards that are not split, in the order of their pools and slots. */
+    public List<Integer> listShardIds() {
+        return IntStream.range(0, getRootCount())
+                .flatMap(rootId -> ShardIds.streamLeaves(rootId, this::isSplit))
+                .boxed()
+                .toList();
+    }
 
-public SlotRange getSlots(int shardId) { return getPoolOfShard(shardId).getSlots(shardId); }
+    public SlotRange getSlots(int shardId) {
+        return getPoolOfShard(shardId).getSlots(shardId);
+    }
 
-/** Returns {@code shardId}, or if that is split, its descendant that contains {@code slot} or is nearest to it. */
-public int findLeafId(int shardId, int slot) {
-  int leafId = shardId;
-  for (SlotRange slots = null; isSplit(leafId); ) {
-    slots = slots == null ? getSlots(leafId) : slots;
-    int childIndex = slot <= slots.getHalf(0).lastSlot() ? 0 : 1;
-    slots = slots.getHalf(childIndex);
-    leafId = ShardIds.getChildId(leafId, childIndex);
-  }
-  return leafId;
-}
+    /** Returns {@code shardId}, or if that is split, its descendant that contains {@code slot} or is nearest to it. */
+    public int findLeafId(int shardId, int slot) {
+        int leafId = shardId;
+        for (SlotRange slots = null; isSplit(leafId); ) {
+            slots = slots == null ? getSlots(leafId) : slots;
+            int childIndex = slot <= slots.getHalf(0).lastSlot() ? 0 : 1;
+            slots = slots.getHalf(childIndex);
+            leafId = ShardIds.getChildId(leafId, childIndex);
+        }
+        return leafId;
+    }
 
-public int getShardId(Pool pool, int slot) { return findLeafId(pool.getRootId(slot), slot); }
+    public int getShardId(Pool pool, int slot) {
+        return findLeafId(pool.getRootId(slot), slot);
+    }
 
     /** Returns whether the cluster was created with pools, even if this table lists none yet. */
     public boolean hasPools() {

@@ -21,12 +21,15 @@ record ShardCommand(int shardId, DataCommand command) {
         boolean maySpanPools =
                 pools.hasPools() && !command.isWrite() && command.type().getLayout() == CommandType.Layout.KEYS;
         if (command.slot() != DataCommand.MULTIPLE_SLOTS && !maySpanPools) {
-            return List.of(new ShardCommand(pools.getShardId(pools.getPoolOfCommand(command), command.slot()), command));
+            return List.of(
+                    new ShardCommand(pools.getShardId(pools.getPoolOfCommand(command), command.slot()), command));
         }
         if (command.type() == CommandType.SCAN) {
             PoolTable.Pool pool = getScanPool(command, pools);
             int shardId = pools.getShardId(pool, InternalCommands.getScanSlot(command));
-            return List.of(new ShardCommand(shardId, InternalCommands.createScan(command, pool.getSlots(shardId).lastSlot())));
+            return List.of(new ShardCommand(
+                    shardId,
+                    InternalCommands.createScan(command, pool.getSlots(shardId).lastSlot())));
         }
         Map<Integer, List<byte[]>> argumentsByShardId = new TreeMap<>();
         for (byte[] key : command.getKeys()) {

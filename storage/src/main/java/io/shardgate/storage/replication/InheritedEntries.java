@@ -1,11 +1,10 @@
 package io.shardgate.storage.replication;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
-import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The entries that take effect with a new primary's first commit. An earlier primary may have acknowledged any of them. */
 final class InheritedEntries {

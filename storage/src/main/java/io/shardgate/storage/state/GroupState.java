@@ -1,10 +1,8 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.protocol.ShardIds;
-import io.netty.util.collection.IntObjectHashMap;
-
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.collection.IntObjectHashMap;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.Quarantine;
@@ -13,6 +11,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.RecoveryPoint;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.FormatLevelRaise;
@@ -30,7 +29,6 @@ import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreLineage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

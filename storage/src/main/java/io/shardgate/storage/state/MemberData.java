@@ -1,8 +1,5 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.protocol.ClusterIds;
-import io.shardgate.protocol.SlotRange;
-import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Disk;
@@ -10,6 +7,9 @@ import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ReplicatedLog;
@@ -91,12 +91,14 @@ public record MemberData(
     }
 
     /** Returns the slots of a shard that the group holds. Until its trim, the store of a child also has rows of other slots. */
-public SlotRange getSlots(int shardId) {
- long clusterId = member.getClusterId();
- return state.getPools().extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId))).getSlots(shardId);
-}
+    public SlotRange getSlots(int shardId) {
+        long clusterId = member.getClusterId();
+        return state.getPools()
+                .extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId)))
+                .getSlots(shardId);
+    }
 
-private static LogStore openLog(Disk disk, GroupSnapshot saved) {
+    private static LogStore openLog(Disk disk, GroupSnapshot saved) {
         LogStore store = disk.openLog();
         long index = saved.index();
         boolean isContinuous = store.getFirstIndex() == index + 1
