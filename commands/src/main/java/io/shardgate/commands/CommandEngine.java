@@ -1,5 +1,7 @@
 package io.shardgate.commands;
 
+import java.util.Arrays;
+import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -69,7 +71,7 @@ public final class CommandEngine {
         if (command.type() == CommandType.GETREPLY) {
             return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
         }
-        CommandExecution execution = new CommandExecution(createKeyspace(rows));
+        CommandExecution execution = new CommandExecution(createKeyspace(rows, ExecutionContext.WITHOUT_TIME));
         byte[] reply = execution.executeCommand(command);
         return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount());
     }
@@ -81,7 +83,7 @@ public final class CommandEngine {
 
     /** {@code reader} has every chunk of the chunked values of {@code request}. */
     public WriteResult executeWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
-        return executeInKeyspace(createKeyspace(new RowBuffer(reader, true)), request, time);
+        return executeInKeyspace(createKeyspace(new RowBuffer(reader, true), createContext(request, time)), request, time);
     }
 
     /**
@@ -90,7 +92,7 @@ public final class CommandEngine {
      */
     public @Nullable WriteResult speculateWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
         if (request.findIncompleteValue() == null) {
-            Keyspace keyspace = createKeyspace(new RowBuffer(reader, true));
+            Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), createContext(request, time));
             WriteResult result = executeInKeyspace(keyspace, request, time);
             if (request.chunkedValues.isEmpty()) {
                 request.chunkedValues = keyspace.listChunkableValues(result.changes());
@@ -138,8 +140,10 @@ public final class CommandEngine {
         return rows.collectChanges();
     }
 
-    private Keyspace createKeyspace(RowBuffer rows) {
-        return new Keyspace(rows, limits, FORMER_LAYOUT);
+    private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
+return new ExecutionContext(time.timeMillis(), Arrays.hashCode(request.requestId)); }
+
+private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) { return new Keyspace(rows, limits, FORMER_LAYOUT, context);
     }
 
     private WriteResult executeInKeyspace(Keyspace keyspace, WriteRequest request, TimeBounds time) {

@@ -25,6 +25,7 @@ public final class Keyspace {
     private final RowBuffer rows;
     private final LayoutLimits limits;
     private final FormerLayout formerLayout;
+private final ExecutionContext context;
     private List<ChunkedValue> loggedValues = List.of();
     private @Nullable Map<RowKey, ChunkedValue> chunkableValuesByFirstKey;
     private long observedSequence;
@@ -32,8 +33,9 @@ public final class Keyspace {
     private boolean hasExposedWriteSequence;
     private boolean keepsVersions;
 
-    public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) {
-        this.rows = rows;
+    public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) { this(rows, limits, formerLayout, ExecutionContext.WITHOUT_TIME); }
+
+public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout, ExecutionContext context) { this.context = context; this.rows = rows;
         this.limits = limits;
         this.formerLayout = formerLayout;
     }
@@ -48,7 +50,9 @@ public final class Keyspace {
         return record;
     }
 
-    public RowBuffer getRows() {
+    public ExecutionContext getContext() { return context; }
+
+public RowBuffer getRows() {
         return rows;
     }
 

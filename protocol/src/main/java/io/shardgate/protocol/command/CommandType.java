@@ -1,8 +1,12 @@
 package io.shardgate.protocol.command;
 
+import io.shardgate.protocol.command.CommandSpec.Trait;
 import java.util.Locale;
 
-/** The commands and transaction steps that a storage node executes. */
+/**
+ * The table of the commands and transaction steps that a storage node executes, with the {@link CommandSpec} of each. A command
+ * is one entry here and one handler in the command engine; {@link CommandTable#checkSyntax} checks its options.
+ */
 public enum CommandType {
     HSET(-4, Category.WRITE, Layout.KEY_FIELD_VALUE_PAIRS),
     HSETNX(4, Category.WRITE, Layout.KEY_FIELD),
@@ -10,27 +14,27 @@ public enum CommandType {
     HGET(3, Category.READ, Layout.KEY_FIELD),
     HMGET(-3, Category.READ, Layout.KEY_FIELDS),
     HGETALL(2, Category.READ, Layout.KEY),
-    HDEL(-3, Category.WRITE, Layout.KEY_FIELDS),
-    HINCRBY(4, Category.WRITE, Layout.KEY_FIELD),
+    HDEL(-3, Category.WRITE, Layout.KEY_FIELDS, Trait.DELETION),
+    HINCRBY(4, Category.WRITE, Layout.KEY_FIELD, Trait.INCREMENT),
     HEXISTS(3, Category.READ, Layout.KEY_FIELD),
     HLEN(2, Category.READ, Layout.KEY),
     HKEYS(2, Category.READ, Layout.KEY),
     HVALS(2, Category.READ, Layout.KEY),
     HSCAN(-3, Category.READ, Layout.KEY),
-    HDELIFEQ(4, Category.WRITE, Layout.KEY_FIELD),
+    HDELIFEQ(4, Category.WRITE, Layout.KEY_FIELD, Trait.DELETION),
     GET(2, Category.READ, Layout.KEY),
     SET(-3, Category.WRITE, Layout.KEY),
     MGET(-2, Category.READ, Layout.KEYS),
-    INCR(2, Category.WRITE, Layout.KEY),
-    INCRBY(3, Category.WRITE, Layout.KEY),
-    DECR(2, Category.WRITE, Layout.KEY),
-    DECRBY(3, Category.WRITE, Layout.KEY),
-    DEL(-2, Category.WRITE, Layout.KEYS),
+    INCR(2, Category.WRITE, Layout.KEY, Trait.INCREMENT),
+    INCRBY(3, Category.WRITE, Layout.KEY, Trait.INCREMENT),
+    DECR(2, Category.WRITE, Layout.KEY, Trait.INCREMENT),
+    DECRBY(3, Category.WRITE, Layout.KEY, Trait.INCREMENT),
+    DEL(-2, Category.WRITE, Layout.KEYS, Trait.DELETION),
     EXISTS(-2, Category.READ, Layout.KEYS),
     TYPE(2, Category.READ, Layout.KEY),
     KEYVERSION(2, Category.READ, Layout.KEY),
-    GETREPLY(3, Category.READ, Layout.KEY),
-    CANCELREQUEST(3, Category.WRITE, Layout.KEY),
+    GETREPLY(3, Category.READ, Layout.KEY, Trait.REQUEST_RECORD),
+    CANCELREQUEST(3, Category.WRITE, Layout.KEY, Trait.REQUEST_RECORD),
     SCAN(-2, Category.READ, Layout.NO_KEY),
     TXN(-3, Category.TRANSACTION, Layout.NO_KEY),
     REQUIRE(-4, Category.GUARD, Layout.KEY_FIELD),
@@ -69,51 +73,47 @@ public enum CommandType {
         KEY_FIELD_VALUE_PAIRS
     }
 
-    private final int arity;
-    private final Category category;
-    private final Layout layout;
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final CommandSpec spec;
 
-    CommandType(int arity, Category category, Layout layout) {
-        this.arity = arity;
-        this.category = category;
-        this.layout = layout;
+    CommandType(int arity, Category category, Layout layout, Trait... traits) {
+        spec = CommandSpec.createSpec(arity, category, layout, traits);
     }
 
     /** Returns the argument count, name included, as in Redis's {@code COMMAND}: {@code -n} means at least n. */
     public int getArity() {
-        return arity;
+        return spec.arity();
     }
 
     public Category getCategory() {
-        return category;
+        return spec.category();
     }
 
     public Layout getLayout() {
-        return layout;
+        return spec.layout();
     }
 
     /** Returns whether a client may send this type as a command of its own. */
     public boolean isClientCommand() {
-        return category != Category.GUARD && category != Category.INTERNAL;
+        return spec.category() != Category.GUARD && spec.category() != Category.INTERNAL;
     }
 
     /** Returns whether this command acts on the record of a request ID. It cannot be part of a transaction or a batch. */
     public boolean isRequestIdCommand() {
-        return this == GETREPLY || this == CANCELREQUEST;
+        return spec.hasTrait(Trait.REQUEST_RECORD);
     }
 
     /** Returns whether a repetition of this command changes the data again. */
     public boolean isIncrement() {
-        return switch (this) {
-            case HINCRBY, INCR, INCRBY, DECR, DECRBY -> true;
-            default -> false;
-        };
+        return spec.hasTrait(Trait.INCREMENT);
     }
 
     /** Returns whether this command can only remove data. */
     public boolean isDeletion() {
-        return this == DEL || this == HDEL || this == HDELIFEQ;
-    }
+        return spec.hasTrait(Trait.DELETION); }
+
+    /** Returns whether the reply may have stored values, whatever the options are. */
+    public boolean mayReturnValues() { return spec.category() == Category.READ || spec.hasTrait(Trait.RETURNS_VALUES); }
 
     public String getLowerCaseName() {
         return name().toLowerCase(Locale.ROOT);

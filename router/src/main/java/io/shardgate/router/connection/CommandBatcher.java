@@ -60,7 +60,7 @@ final class CommandBatcher {
         return switch (write.type()) {
             case SET -> SetOptions.parseOptions(write.arguments()).returnsOldValue();
             case TXN -> write.steps().stream().anyMatch(CommandBatcher::mayReturnValues);
-            default -> write.type().getCategory() == CommandType.Category.READ;
+            default -> write.type().mayReturnValues();
         };
     }
 
