@@ -1,7 +1,5 @@
 package io.shardgate.commands;
 
-import java.util.Arrays;
-import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -9,6 +7,7 @@ import io.shardgate.commands.idempotency.RequestBatch;
 import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.keyspace.FormerLayout;
 import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.Keyspace;
@@ -30,6 +29,7 @@ import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,8 @@ public final class CommandEngine {
 
     /** {@code reader} has every chunk of the chunked values of {@code request}. */
     public WriteResult executeWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
-        return executeInKeyspace(createKeyspace(new RowBuffer(reader, true), createContext(request, time)), request, time);
+        return executeInKeyspace(
+                createKeyspace(new RowBuffer(reader, true), createContext(request, time)), request, time);
     }
 
     /**
@@ -141,9 +142,11 @@ public final class CommandEngine {
     }
 
     private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
-return new ExecutionContext(time.timeMillis(), Arrays.hashCode(request.requestId)); }
+        return new ExecutionContext(time.timeMillis(), Arrays.hashCode(request.requestId));
+    }
 
-private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) { return new Keyspace(rows, limits, FORMER_LAYOUT, context);
+    private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) {
+        return new Keyspace(rows, limits, FORMER_LAYOUT, context);
     }
 
     private WriteResult executeInKeyspace(Keyspace keyspace, WriteRequest request, TimeBounds time) {

@@ -1,6 +1,5 @@
 package io.shardgate.commands.keyspace;
 
-
 /**
  * The inputs of an execution besides its arguments and the rows: equal contexts give equal results. Only the primary executes a
  * write, and it logs the effects, so no replica applies a write by its own clock.

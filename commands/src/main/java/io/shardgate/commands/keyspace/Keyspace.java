@@ -25,7 +25,7 @@ public final class Keyspace {
     private final RowBuffer rows;
     private final LayoutLimits limits;
     private final FormerLayout formerLayout;
-private final ExecutionContext context;
+    private final ExecutionContext context;
     private List<ChunkedValue> loggedValues = List.of();
     private @Nullable Map<RowKey, ChunkedValue> chunkableValuesByFirstKey;
     private long observedSequence;
@@ -33,9 +33,13 @@ private final ExecutionContext context;
     private boolean hasExposedWriteSequence;
     private boolean keepsVersions;
 
-    public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) { this(rows, limits, formerLayout, ExecutionContext.WITHOUT_TIME); }
+    public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) {
+        this(rows, limits, formerLayout, ExecutionContext.WITHOUT_TIME);
+    }
 
-public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout, ExecutionContext context) { this.context = context; this.rows = rows;
+    public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout, ExecutionContext context) {
+        this.context = context;
+        this.rows = rows;
         this.limits = limits;
         this.formerLayout = formerLayout;
     }
@@ -50,9 +54,11 @@ public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout, 
         return record;
     }
 
-    public ExecutionContext getContext() { return context; }
+    public ExecutionContext getContext() {
+        return context;
+    }
 
-public RowBuffer getRows() {
+    public RowBuffer getRows() {
         return rows;
     }
 

@@ -1,7 +1,7 @@
 package io.shardgate.protocol.command;
 
-import io.shardgate.protocol.command.CommandType.Layout;
 import io.shardgate.protocol.command.CommandType.Category;
+import io.shardgate.protocol.command.CommandType.Layout;
 
 /**
  * Everything that routers, clients and storage nodes know about a command without executing it. {@link CommandType} has one for

@@ -110,10 +110,13 @@ public enum CommandType {
 
     /** Returns whether this command can only remove data. */
     public boolean isDeletion() {
-        return spec.hasTrait(Trait.DELETION); }
+        return spec.hasTrait(Trait.DELETION);
+    }
 
     /** Returns whether the reply may have stored values, whatever the options are. */
-    public boolean mayReturnValues() { return spec.category() == Category.READ || spec.hasTrait(Trait.RETURNS_VALUES); }
+    public boolean mayReturnValues() {
+        return spec.category() == Category.READ || spec.hasTrait(Trait.RETURNS_VALUES);
+    }
 
     public String getLowerCaseName() {
         return name().toLowerCase(Locale.ROOT);
