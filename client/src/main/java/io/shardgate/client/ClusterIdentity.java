@@ -35,7 +35,7 @@ final class ClusterIdentity {
         try {
             // The entry of a transaction is that of its first key.
 DataCommand first = command.steps().isEmpty() ? command : command.steps().get(0);
-return pools.getPoolOfCommand(first).getShardId(first.slot());
+return pools.getShardId(pools.getPoolOfCommand(first), first.slot());
         } catch (UnknownPoolException | CommandException e) {
             return UNKNOWN_SHARD_ID;
         }
@@ -62,7 +62,7 @@ return pools.getPoolOfCommand(first).getShardId(first.slot());
         if (routerShardCount < 1 || routerShardCount > Slots.SLOT_COUNT) {
             throw new MalformedReplyException("MULTIPLEX returned invalid shardCount=" + routerShardCount);
         }
-        if (pools.getShardCount() == 0) {
+        if (pools.getRootCount() == 0) {
             clusterId = routerClusterId;
             pools = PoolTable.createInitial(routerClusterId, (int) routerShardCount);
             notifyAll();
@@ -83,7 +83,7 @@ return pools.getPoolOfCommand(first).getShardId(first.slot());
     /** Waits for the first handshake. */
     synchronized void awaitRouter(Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (pools.getShardCount() == 0) {
+        while (pools.getRootCount() == 0) {
             long remainingNanos = deadlineNanos - System.nanoTime();
             if (isPasswordRefused) {
                 throw new NotAppliedException(lastError);

@@ -9,6 +9,7 @@ import io.shardgate.commands.idempotency.RequestBatch;
 import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.keyspace.FormerLayout;
 import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.Keyspace;
@@ -30,6 +31,7 @@ import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +78,7 @@ public ReadResult executeRead(RecordReader reader, byte[][] arguments, long requ
         if (command.type() == CommandType.GETREPLY) {
             return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
         }
-        Keyspace keyspace = createKeyspace(rows);
+        Keyspace keyspace = createKeyspace(rows, ExecutionContext.WITHOUT_TIME);
 keyspace.ignoreLocksAfter(requiredSequence);
 CommandExecution execution = new CommandExecution(keyspace);
 try {
@@ -94,7 +96,8 @@ return new ReadResult(RespValues.NULL, 0, 0, conflict.getLock(), false);
 
     /** {@code reader} has every chunk of the chunked values of {@code request}. */
     public WriteResult executeWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
-        return executeInKeyspace(createKeyspace(new RowBuffer(reader, true)), request, time);
+        return executeInKeyspace(
+                createKeyspace(new RowBuffer(reader, true), createContext(request, time)), request, time);
     }
 
     /**
@@ -103,7 +106,7 @@ return new ReadResult(RespValues.NULL, 0, 0, conflict.getLock(), false);
      */
     public @Nullable WriteResult speculateWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
         if (request.findIncompleteValue() == null) {
-            Keyspace keyspace = createKeyspace(new RowBuffer(reader, true));
+            Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), createContext(request, time));
             WriteResult result = executeInKeyspace(keyspace, request, time);
             if (request.chunkedValues.isEmpty() && !request.isResolution()) {
                 request.chunkedValues = keyspace.listChunkableValues(result.changes());
@@ -152,8 +155,12 @@ KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
         return rows.collectChanges();
     }
 
-    private Keyspace createKeyspace(RowBuffer rows) {
-        return new Keyspace(rows, limits, FORMER_LAYOUT);
+    private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
+        return new ExecutionContext(time.timeMillis(), Arrays.hashCode(request.requestId));
+    }
+
+    private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) {
+        return new Keyspace(rows, limits, FORMER_LAYOUT, context);
     }
 
     private WriteResult executeInKeyspace(Keyspace keyspace, WriteRequest request, TimeBounds time) {

@@ -89,14 +89,14 @@ final class CommitExecution {
         List<byte[]> keys = listDistinctKeys(command);
         List<KeyEntry> entries = loadKeys(keys);
         int savepoint = rows.getSavepoint();
-        byte[] vote = executeSteps(command.steps());
+        byte[] vote = executeSteps(keyspace, command.steps());
         List<KeyEntry> changedEntries = loadKeys(keys);
         rows.rollBack(savepoint);
         for (int index = 0; index < keys.size(); index++) {
             boolean changesListing = !entries.get(index).hasSameType(changedEntries.get(index));
             KeyLock.lockKey(rows, entries.get(index).headKey(), CommitCommands.getPriority(command), changesListing);
         }
-        saveRow(intentKey, new Intent(command, time.timeMillis()).encodeRow());
+        saveRow(intentKey, new Intent(command, keyspace.getContext()).encodeRow());
         return RespValues.joinArray(List.of(vote));
     }
 
@@ -115,7 +115,7 @@ final class CommitExecution {
         int savepoint = rows.getSavepoint();
         // The decision precedes the steps, so that a write which exceeds its limit fails as a step.
         saveRow(decisionKey, CommitCommands.getEncodedDecision(command));
-        replies.addFirst(executeSteps(command.steps()));
+        replies.addFirst(executeSteps(keyspace, command.steps()));
         byte[] reply = TransactionReplies.mergeReplies(CommitCommands.getPartIndexes(command), replies);
         boolean isCommitted = TransactionReplies.isSuccess(reply);
         if (!isCommitted) {
@@ -150,7 +150,7 @@ final class CommitExecution {
         }
         rows.deleteDescribedRow(intentKey, CommitCommands.getHomeKey(intent.prepare()));
         if (isCommitted) {
-            byte[] reply = executeSteps(intent.prepare().steps().stream().filter(DataCommand::isWrite).toList());
+            byte[] reply = executeSteps(keyspace.withContext(intent.context()), intent.prepare().steps().stream().filter(DataCommand::isWrite).toList());
             if (!TransactionReplies.isSuccess(reply)) {
                 // The intent stays, and the cluster's status lists it.
                 rows.rollBack(0);
@@ -177,10 +177,9 @@ final class CommitExecution {
         return RespValues.OK;
     }
 
-    private byte[] executeSteps(List<DataCommand> steps) {
-        CommandExecution execution = new CommandExecution(keyspace);
+    private byte[] executeSteps(Keyspace stepKeyspace, List<DataCommand> steps) { CommandExecution execution = new CommandExecution(stepKeyspace);
         byte[] reply = execution.executeCommand(new DataCommand(CommandType.TXN, command.arguments(), command.slot(), true, steps));
-        dependsOnSequence = keyspace.hasExposedWriteSequence() || !execution.getSequenceOffsets().isEmpty();
+        dependsOnSequence = stepKeyspace.hasExposedWriteSequence() || !execution.getSequenceOffsets().isEmpty();
         return reply;
     }
 

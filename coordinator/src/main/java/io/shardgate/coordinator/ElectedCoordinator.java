@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -201,7 +202,8 @@ final class ElectedCoordinator {
                 outages.addRouter(sender, request.maxFormatLevel());
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
-            case TrafficReport report -> balancer.handleTrafficReport(sender, report);
+            case TransactionReport report -> statusBuilder.handleTransactionReport(report);
+case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))
                         .ifPresent(node -> slowPrimaries.handleReport(node, report));

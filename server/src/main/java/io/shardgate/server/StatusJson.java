@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.core.admin.TransactionStatus;
 import io.shardgate.core.admin.BalancerStatus;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
@@ -54,7 +55,8 @@ public final class StatusJson {
                         .toList());
         json.putArray("termChanges")
                 .addAll(status.termChanges().stream().map(StatusJson::toJson).toList());
-        json.setAll(toJson(status.moves()));
+        json.putArray("unresolvedTransactions").addAll(status.unresolvedTransactions().stream().map(StatusJson::toJson).toList());
+json.setAll(toJson(status.moves()));
         status.placement().spareIds().forEach(json.putArray("spares")::add);
         ObjectNode placement = json.putObject("placement")
                 .put("primarySpread", status.placement().primarySpread());
@@ -218,4 +220,11 @@ public final class StatusJson {
                 .put("region", pool.region())
                 .put("misplacedShardCount", pool.misplacedShardCount());
     }
+
+private static ObjectNode toJson(TransactionStatus transaction) {
+ObjectNode json = JsonNodeFactory.instance.objectNode().put("attemptId", transaction.attemptId()).put("shard", transaction.shardId())
+.put("ageMillis", transaction.ageMillis()).put("state", transaction.isCommitted() ? "committed" : "locked").put("homeKey", transaction.homeKey());
+transaction.participantKeys().forEach(json.putArray("participantKeys")::add);
+return json;
+}
 }

@@ -25,6 +25,7 @@ public final class Keyspace {
     private final RowBuffer rows;
     private final LayoutLimits limits;
     private final FormerLayout formerLayout;
+    private final ExecutionContext context;
     private List<ChunkedValue> loggedValues = List.of();
     private @Nullable Map<RowKey, ChunkedValue> chunkableValuesByFirstKey;
     private long observedSequence;
@@ -35,6 +36,11 @@ private long maxBlockingSequence = Long.MAX_VALUE;
 private boolean hasIgnoredLock;
 
     public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) {
+        this(rows, limits, formerLayout, ExecutionContext.WITHOUT_TIME);
+    }
+
+    public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout, ExecutionContext context) {
+        this.context = context;
         this.rows = rows;
         this.limits = limits;
         this.formerLayout = formerLayout;
@@ -50,7 +56,16 @@ private boolean hasIgnoredLock;
         return record;
     }
 
-    public RowBuffer getRows() {
+    public ExecutionContext getContext() {
+        return context;
+    }
+
+    /** Returns a view of the same rows for another execution. Only one of the two may allocate object IDs. */
+public Keyspace withContext(ExecutionContext otherContext) {
+return new Keyspace(rows, limits, formerLayout, otherContext);
+}
+
+public RowBuffer getRows() {
         return rows;
     }
 

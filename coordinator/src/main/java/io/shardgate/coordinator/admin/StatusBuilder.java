@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -40,6 +41,7 @@ public final class StatusBuilder {
     private final PoolCommands pools;
     private final BackupManager backups;
     private final ArchiveRestore restore;
+private final TransactionRegistry transactions;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -61,6 +63,7 @@ public final class StatusBuilder {
             BackupManager backups,
             ArchiveRestore restore) {
         this.restore = restore;
+this.transactions = new TransactionRegistry(context);
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -74,7 +77,13 @@ public final class StatusBuilder {
         this.placement = placement;
     }
 
-    public ClusterStatus buildStatus() {
+    public void handleTransactionReport(TransactionReport report) {
+if (report.clusterId() == state.getClusterId()) {
+transactions.recordReport(report.transactions());
+}
+}
+
+public ClusterStatus buildStatus() {
         PoolTable table = state.createPoolTable();
         List<ShardStatus> shards = state.getShards().stream()
                 .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id)))
@@ -96,7 +105,7 @@ public final class StatusBuilder {
                 formatLevels.getFormatLevel(),
                 placement.getStatus(),
                 state.termChanges.listChanges(),
-                pools.listStatuses());
+                pools.listStatuses(), transactions.listTransactions());
     }
 
     private List<String> listProblems() {
@@ -213,8 +222,8 @@ public final class StatusBuilder {
                 shard.id,
                 shard.getRoute().groupId(),
                 shard.getRoute().generation(),
-                pool.getFirstSlot(shard.id),
-                pool.getLastSlot(shard.id),
+                pool.getSlots(shard.id).firstSlot(),
+                pool.getSlots(shard.id).lastSlot(),
                 shard.isActivated()
                         && owner != null
                         && !tracker.conflicts.isContested(shard.id)

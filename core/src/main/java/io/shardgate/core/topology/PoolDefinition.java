@@ -1,6 +1,7 @@
 package io.shardgate.core.topology;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.protocol.ShardIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,5 +59,10 @@ public record PoolDefinition(
     public PoolDefinition withInitialSequence(long sequence) {
         return new PoolDefinition(
                 name, identity, firstShardId, shardCount, initialGroupIds, region, bindingVersion, sequence);
+    }
+
+    public boolean containsShard(int shardId) {
+        int rootId = ShardIds.getRootId(shardId);
+        return firstShardId <= rootId && rootId < firstShardId + shardCount;
     }
 }

@@ -62,7 +62,7 @@ public boolean mayReturnValues() {
 return switch (type) {
 case SET -> SetOptions.parseOptions(arguments).returnsOldValue();
 case TXN -> steps.stream().anyMatch(DataCommand::mayReturnValues);
-default -> type.getCategory() == CommandType.Category.READ;
+default -> type.mayReturnValues();
 };
 }
 

@@ -1,5 +1,7 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.core.message.DataMessage.TransactionReport;
+import java.util.Optional;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
@@ -241,7 +243,12 @@ lockWaiters.requestRelease();
 transactionReporter.handleDisconnect(peer);
     }
 
-    public void handleTick() {
+    /** Returns the shard's unresolved transactions, if it has any and this node is its primary. */
+public Optional<TransactionReport> createTransactionReport(ShardState shard) {
+return serving == null ? Optional.empty() : transactionReporter.createReport(shard);
+}
+
+public void handleTick() {
         ages.handleTick();
         transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();

@@ -63,13 +63,12 @@ final class TransactionReporter {
     /** Every member tells the routers whose requests wait. A primary also tells each of its routers in turn. */
     void sendReports(boolean isPrimary) {
         for (ShardState shard : data.state().listShards()) {
-            List<UnresolvedTransaction> overdue = hasRows(shard) ? selectReported(shard) : List.of();
-            if (overdue.isEmpty()) {
-                continue;
-            }
-            TransactionReport report = new TransactionReport(data.member().getClusterId(), overdue);
+            TransactionReport report = createReport(shard).orElse(null);
+if (report == null) {
+continue;
+}
             waiters.listRouters(shard.getShardId()).forEach(router -> router.sendMessage(report));
-            if (isPrimary && !routers.isEmpty() && isReportDue(shard, overdue)) {
+            if (isPrimary && !routers.isEmpty() && isReportDue(shard, report.transactions())) {
                 reportNanosByShardId.put(shard.getShardId(), context.getNanoTime());
                 routers.addLast(routers.removeFirst());
                 routers.getLast().sendMessage(report);
@@ -77,8 +76,13 @@ final class TransactionReporter {
         }
     }
 
-    /** Returns the shard's overdue rows, oldest first. */
-    Stream<UnresolvedTransaction> streamOverdue(ShardState shard) {
+    /** Returns nothing unless the shard has overdue rows. */
+Optional<TransactionReport> createReport(ShardState shard) {
+List<UnresolvedTransaction> overdue = hasRows(shard) ? selectReported(shard) : List.of();
+return overdue.isEmpty() ? Optional.empty() : Optional.of(new TransactionReport(data.member().getClusterId(), overdue));
+}
+
+private Stream<UnresolvedTransaction> streamOverdue(ShardState shard) {
         long nowNanos = context.getNanoTime();
         return !hasRows(shard) ? Stream.empty() : shard.getReplica().getTransactions().listRows().stream()
                 .map(row -> TransactionRows.describeIfOverdue(shard.getShardId(), row.key(), row.value(), NANOSECONDS.toMillis(nowNanos - row.addedNanos())))

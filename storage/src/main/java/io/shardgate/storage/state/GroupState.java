@@ -2,6 +2,7 @@ package io.shardgate.storage.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.collection.IntObjectHashMap;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.Quarantine;
@@ -10,6 +11,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.RecoveryPoint;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.FormatLevelRaise;
@@ -27,7 +29,6 @@ import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreLineage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -55,7 +56,7 @@ public final class GroupState {
     private final Listener listener;
     private final int maxFormatLevel;
     private final LogCursor cursor;
-    private @Nullable ShardState[] shardsById = new ShardState[0];
+    private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
     private final List<ShardState> shards = new ArrayList<>();
     /** The index of the last entry that has taken effect. */
     private long commitIndex;
@@ -105,7 +106,7 @@ public final class GroupState {
     }
 
     public @Nullable ShardState findShard(int shardId) {
-        return shardId >= 0 && shardId < shardsById.length ? shardsById[shardId] : null;
+        return shardsById.get(ShardIds.computeHashKey(shardId));
     }
 
     /** Returns the shard whose rows are in {@code storeId}, if any. */
@@ -144,7 +145,7 @@ public final class GroupState {
     /** Replaces the state. A shard whose store the node lacks is damaged. */
     public void restoreSnapshot(GroupSnapshot snapshot) {
         shards.clear();
-        Arrays.fill(shardsById, null);
+        shardsById.clear();
         snapshot.shards().forEach(saved -> attachReplica(addShard(new ShardState(saved))));
         formatLevel = Math.max(FormatLevels.MIN_SUPPORTED, snapshot.formatLevel());
         pools = Objects.requireNonNullElse(snapshot.pools(), PoolCatalog.EMPTY);
@@ -445,10 +446,7 @@ public final class GroupState {
     }
 
     private ShardState addShard(ShardState shard) {
-        if (shard.getShardId() >= shardsById.length) {
-            shardsById = Arrays.copyOf(shardsById, shard.getShardId() * 2 + 1);
-        }
-        shardsById[shard.getShardId()] = shard;
+        shardsById.put(ShardIds.computeHashKey(shard.getShardId()), shard);
         shards.add(shard);
         return shard;
     }
