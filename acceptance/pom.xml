@@ -94,7 +94,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${acceptance.forkCount}</forkCount>
-          <!-- The longest class, CommandLimitsTest, must not start last. -->
+          <!-- The longest classes, in the packages "commands" and "compatibility", must not start last. -->
           <runOrder>alphabetical</runOrder>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx1g</argLine>
           <!-- On two cores, the optimizing compilers of a dozen short-lived JVMs would take much of the time. -->

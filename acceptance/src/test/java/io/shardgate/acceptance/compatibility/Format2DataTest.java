@@ -1,4 +1,4 @@
-package io.shardgate.acceptance.upgrade;
+package io.shardgate.acceptance.compatibility;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.shardgate.acceptance.upgrade;
+package io.shardgate.acceptance.compatibility;
 
 import io.shardgate.acceptance.fixture.RunningCommand;
 import java.io.IOException;

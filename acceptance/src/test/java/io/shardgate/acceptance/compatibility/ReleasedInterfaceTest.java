@@ -1,4 +1,4 @@
-package io.shardgate.acceptance.upgrade;
+package io.shardgate.acceptance.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

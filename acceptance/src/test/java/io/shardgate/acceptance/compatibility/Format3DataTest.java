@@ -1,4 +1,4 @@
-package io.shardgate.acceptance.upgrade;
+package io.shardgate.acceptance.compatibility;
 
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,4 +1,4 @@
-package io.shardgate.acceptance.upgrade;
+package io.shardgate.acceptance.compatibility;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.awaitility.Awaitility.await;

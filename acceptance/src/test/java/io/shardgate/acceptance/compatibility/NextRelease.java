@@ -1,4 +1,4 @@
-package io.shardgate.acceptance.upgrade;
+package io.shardgate.acceptance.compatibility;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
