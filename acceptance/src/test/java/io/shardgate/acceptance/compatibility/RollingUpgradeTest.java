@@ -1,7 +1,7 @@
 package io.shardgate.acceptance.compatibility;
 
-import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.compatibility.NextRelease.NEXT_LEVEL;
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.core.codec.FormatLevels.MAX_SUPPORTED;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
