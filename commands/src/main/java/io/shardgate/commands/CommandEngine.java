@@ -1,7 +1,5 @@
 package io.shardgate.commands;
 
-import io.shardgate.protocol.command.CommitCommands;
-import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -12,6 +10,7 @@ import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.keyspace.FormerLayout;
 import io.shardgate.commands.keyspace.KeyEntry;
+import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.commands.keyspace.RowBuffer;
@@ -29,6 +28,7 @@ import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import java.util.Arrays;
@@ -63,11 +63,11 @@ public final class CommandEngine {
     }
 
     public ReadResult executeRead(RecordReader reader, byte[][] arguments) {
- return executeRead(reader, arguments, Long.MAX_VALUE);
-}
+        return executeRead(reader, arguments, Long.MAX_VALUE);
+    }
 
-/** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
-public ReadResult executeRead(RecordReader reader, byte[][] arguments, long requiredSequence) {
+    /** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
+    public ReadResult executeRead(RecordReader reader, byte[][] arguments, long requiredSequence) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
@@ -79,14 +79,19 @@ public ReadResult executeRead(RecordReader reader, byte[][] arguments, long requ
             return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
         }
         Keyspace keyspace = createKeyspace(rows, ExecutionContext.WITHOUT_TIME);
-keyspace.ignoreLocksAfter(requiredSequence);
-CommandExecution execution = new CommandExecution(keyspace);
-try {
-byte[] reply = execution.executeCommand(command);
-return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount(), null, keyspace.hasIgnoredLock());
-} catch (KeyLockedException conflict) {
-return new ReadResult(RespValues.NULL, 0, 0, conflict.getLock(), false);
-}
+        keyspace.ignoreLocksAfter(requiredSequence);
+        CommandExecution execution = new CommandExecution(keyspace);
+        try {
+            byte[] reply = execution.executeCommand(command);
+            return new ReadResult(
+                    reply,
+                    execution.getObservedSequence(),
+                    execution.getScannedKeyCount(),
+                    null,
+                    keyspace.hasIgnoredLock());
+        } catch (KeyLockedException conflict) {
+            return new ReadResult(RespValues.NULL, 0, 0, conflict.getLock(), false);
+        }
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
@@ -129,7 +134,7 @@ return new ReadResult(RespValues.NULL, 0, 0, conflict.getLock(), false);
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
         Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
         keyspace.ignoreLocksAfter(0);
-KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
+        KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
         if (entry.isHash()) {
             new StoredHash(keyspace, entry).prefetchPages();
         }
@@ -171,8 +176,8 @@ KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
         try {
             DataCommand command = request.getCommand();
             if (CommitCommands.isCommitCommand(command.type())) {
- return new CommitExecution(admission, keyspace, request, time).executeCommand();
-} else if (command.type() == CommandType.CANCELREQUEST) {
+                return new CommitExecution(admission, keyspace, request, time).executeCommand();
+            } else if (command.type() == CommandType.CANCELREQUEST) {
                 reply = cancelRequest(rows, request, time);
             } else {
                 Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
@@ -185,8 +190,8 @@ KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
                 lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
             }
         } catch (KeyLockedException conflict) {
-return WriteResult.createBlocked(conflict.getLock());
-} catch (CommandException refusal) {
+            return WriteResult.createBlocked(conflict.getLock());
+        } catch (CommandException refusal) {
             reply = RespWriter.encodeError(refusal.getMessage());
         }
         List<RowChange> changes = rows.collectChanges();

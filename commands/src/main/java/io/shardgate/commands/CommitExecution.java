@@ -1,34 +1,36 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.keyspace.KeyEntry;
-import java.util.Set;
-import io.shardgate.commands.idempotency.RequestRecord;
-import io.shardgate.commands.transaction.Intent;
-import io.shardgate.commands.keyspace.RowBuffer;
-import io.shardgate.commands.idempotency.RetentionState;
-import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.command.CommitCommands;
-import io.shardgate.commands.transaction.TransactionRows;
-import io.shardgate.commands.keyspace.RowKeys;
-import java.util.Arrays;
-import io.shardgate.core.row.RowChange;
-import io.shardgate.commands.execution.CommandExecution;
-import io.shardgate.commands.keyspace.KeyLock;
-import io.shardgate.commands.keyspace.LimitExceededException;
-import io.shardgate.protocol.RespValues;
-import java.util.ArrayList;
-import java.util.TreeSet;
-import io.shardgate.commands.keyspace.KeyLockedException;
 import static java.util.Objects.requireNonNull;
+
+import io.shardgate.commands.execution.CommandExecution;
+import io.shardgate.commands.idempotency.RequestAdmission;
+import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
+import io.shardgate.commands.idempotency.RequestRecord;
+import io.shardgate.commands.idempotency.RetentionState;
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.KeyEntry;
+import io.shardgate.commands.keyspace.KeyLock;
+import io.shardgate.commands.keyspace.KeyLockedException;
+import io.shardgate.commands.keyspace.Keyspace;
+import io.shardgate.commands.keyspace.LimitExceededException;
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.transaction.Intent;
+import io.shardgate.commands.transaction.TransactionRows;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.commands.keyspace.Keyspace;
-import java.util.List;
-import io.shardgate.commands.idempotency.RequestAdmission;
-import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.protocol.command.TransactionReplies;
-import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
 /**
  * One execution of a command of {@link CommitCommands}. Invariants: an attempt gets a decision only together with the record of its request
  * ID, and never after an abort record; an intent exists exactly as long as the locks of its keys.
@@ -105,7 +107,9 @@ final class CommitExecution {
         Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
         if (lookup.storedRecord() != null) {
             WriteResult original = CommandEngine.answerDuplicate(lookup.storedRecord(), request);
-            byte[] reply = rows.findRecord(decisionKey) == null ? original.reply() : RespValues.joinArray(List.of(original.reply()));
+            byte[] reply = rows.findRecord(decisionKey) == null
+                    ? original.reply()
+                    : RespValues.joinArray(List.of(original.reply()));
             return new WriteResult(reply, List.of(), original.sequence(), true, false, List.of());
         }
         List<byte[]> replies = new ArrayList<>(CommitCommands.listVotes(command));
@@ -139,18 +143,26 @@ final class CommitExecution {
         long committedSequence = CommitCommands.getPrepareSequence(command);
         byte[] row = rows.copyRow(intentKey);
         if (row == null) {
-            return encodeInteger(committedSequence == CommitCommands.ABORT_SEQUENCE ? CommitCommands.NO_INTENT : confirmAbsence(committedSequence));
+            return encodeInteger(
+                    committedSequence == CommitCommands.ABORT_SEQUENCE
+                            ? CommitCommands.NO_INTENT
+                            : confirmAbsence(committedSequence));
         }
         Intent intent = Intent.decodeRow(row);
         boolean isCommitted = false;
         for (byte[] key : listDistinctKeys(intent.prepare())) {
-            KeyLock lock = requireNonNull(KeyLock.findLock(rows, RowKeys.createHeadKey(key)), "lock of an intent's key");
+            KeyLock lock =
+                    requireNonNull(KeyLock.findLock(rows, RowKeys.createHeadKey(key)), "lock of an intent's key");
             isCommitted = lock.prepareSequence() == committedSequence;
             lock.unlockKey(rows);
         }
         rows.deleteDescribedRow(intentKey, CommitCommands.getHomeKey(intent.prepare()));
         if (isCommitted) {
-            byte[] reply = executeSteps(keyspace.withContext(intent.context()), intent.prepare().steps().stream().filter(DataCommand::isWrite).toList());
+            byte[] reply = executeSteps(
+                    keyspace.withContext(intent.context()),
+                    intent.prepare().steps().stream()
+                            .filter(DataCommand::isWrite)
+                            .toList());
             if (!TransactionReplies.isSuccess(reply)) {
                 // The intent stays, and the cluster's status lists it.
                 rows.rollBack(0);
@@ -163,7 +175,9 @@ final class CommitExecution {
     /** A deposed primary may never have had the intent. It cannot commit this change, so it does not acknowledge the resolution. */
     private int confirmAbsence(long prepareSequence) {
         TransactionRows.saveMarker(rows);
-        return rows.getLostHistory().hasLossAfter(prepareSequence) ? CommitCommands.POSSIBLY_LOST : CommitCommands.NO_INTENT;
+        return rows.getLostHistory().hasLossAfter(prepareSequence)
+                ? CommitCommands.POSSIBLY_LOST
+                : CommitCommands.NO_INTENT;
     }
 
     private byte[] forgetDecisions() {
@@ -177,9 +191,12 @@ final class CommitExecution {
         return RespValues.OK;
     }
 
-    private byte[] executeSteps(Keyspace stepKeyspace, List<DataCommand> steps) { CommandExecution execution = new CommandExecution(stepKeyspace);
-        byte[] reply = execution.executeCommand(new DataCommand(CommandType.TXN, command.arguments(), command.slot(), true, steps));
-        dependsOnSequence = stepKeyspace.hasExposedWriteSequence() || !execution.getSequenceOffsets().isEmpty();
+    private byte[] executeSteps(Keyspace stepKeyspace, List<DataCommand> steps) {
+        CommandExecution execution = new CommandExecution(stepKeyspace);
+        byte[] reply = execution.executeCommand(
+                new DataCommand(CommandType.TXN, command.arguments(), command.slot(), true, steps));
+        dependsOnSequence = stepKeyspace.hasExposedWriteSequence()
+                || !execution.getSequenceOffsets().isEmpty();
         return reply;
     }
 
@@ -207,7 +224,8 @@ final class CommitExecution {
     }
 
     private byte[] encodeRetryError() {
-        return CommitCommands.encodeRetryError(Math.max(time.timeMillis(), RetentionState.loadState(rows).watermarkMillis()));
+        return CommitCommands.encodeRetryError(
+                Math.max(time.timeMillis(), RetentionState.loadState(rows).watermarkMillis()));
     }
 
     private static byte[] encodeInteger(int value) {
@@ -215,8 +233,14 @@ final class CommitExecution {
     }
 
     /** Like a duplicate, a result without an entry does not prove that this node is still the primary. */
-private WriteResult createResult(byte[] reply) {
+    private WriteResult createResult(byte[] reply) {
         List<RowChange> changes = rows.collectChanges();
-        return new WriteResult(reply, changes, rows.getSequence() + (changes.isEmpty() ? 0 : 1), changes.isEmpty(), dependsOnSequence, List.of());
+        return new WriteResult(
+                reply,
+                changes,
+                rows.getSequence() + (changes.isEmpty() ? 0 : 1),
+                changes.isEmpty(),
+                dependsOnSequence,
+                List.of());
     }
 }

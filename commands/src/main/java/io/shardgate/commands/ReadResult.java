@@ -1,7 +1,8 @@
 package io.shardgate.commands;
 
-import org.jspecify.annotations.Nullable;
 import io.shardgate.commands.keyspace.KeyLock;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The result of a read.
  *
@@ -11,13 +12,18 @@ import io.shardgate.commands.keyspace.KeyLock;
  * @param blockingLock if present, the read has no result, and must be executed again once that lock is released
  * @param hasIgnoredLock whether the result is invalid for a read that must see a later sequence
  */
-public record ReadResult(byte[] reply, long observedSequence, int scannedKeyCount, @Nullable KeyLock blockingLock, boolean hasIgnoredLock) {
- public ReadResult(byte[] reply, long observedSequence, int scannedKeyCount) {
-  this(reply, observedSequence, scannedKeyCount, null, false);
- }
+public record ReadResult(
+        byte[] reply,
+        long observedSequence,
+        int scannedKeyCount,
+        @Nullable KeyLock blockingLock,
+        boolean hasIgnoredLock) {
+    public ReadResult(byte[] reply, long observedSequence, int scannedKeyCount) {
+        this(reply, observedSequence, scannedKeyCount, null, false);
+    }
 
- /** Returns whether an equal read of the same rows may get this result. */
- public boolean isShareable() {
-  return blockingLock == null && !hasIgnoredLock;
- }
+    /** Returns whether an equal read of the same rows may get this result. */
+    public boolean isShareable() {
+        return blockingLock == null && !hasIgnoredLock;
+    }
 }

@@ -27,7 +27,7 @@ public final class TagContent {
         List<KeyChange> values = new ArrayList<>();
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
         keyspace.ignoreLocksAfter(0);
-KeyScan.scanKeys(
+        KeyScan.scanKeys(
                 keyspace,
                 RowKeys.computeTagPosition(hashTag, false),
                 RowKeys.computeTagPosition(hashTag, true),

@@ -1,15 +1,15 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.keyspace.KeyLock;
-import io.shardgate.protocol.command.CommandTable;
-import io.shardgate.protocol.command.CommitCommands;
-import io.shardgate.protocol.command.CommandType;
 import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.keyspace.ChunkedValue;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public final class WriteRequest {
     private final byte[][] arguments;
     private @Nullable DataCommand command;
     private long digest;
-private boolean isYielding;
+    private boolean isYielding;
 
     public WriteRequest(byte[] requestId, byte[][] arguments) {
         this.requestId = requestId;
@@ -65,45 +65,49 @@ private boolean isYielding;
     }
 
     /** Returns the type of a command of {@link CommitCommands} without parsing it, and null for any other. */
-public @Nullable CommandType findCommitType() {
- CommandType type = arguments.length == 0 ? null : CommandTable.findType(arguments[0]);
- return type != null && CommitCommands.isCommitCommand(type) ? type : null;
-}
+    public @Nullable CommandType findCommitType() {
+        CommandType type = arguments.length == 0 ? null : CommandTable.findType(arguments[0]);
+        return type != null && CommitCommands.isCommitCommand(type) ? type : null;
+    }
 
-/** See {@link CommitCommands#isResolution}. */
-public boolean isResolution() {
- CommandType type = findCommitType();
- return type != null && CommitCommands.isResolution(type);
-}
+    /** See {@link CommitCommands#isResolution}. */
+    public boolean isResolution() {
+        CommandType type = findCommitType();
+        return type != null && CommitCommands.isResolution(type);
+    }
 
-/** Orders the writes that a lock has blocked. One on a single slot comes first, because it leaves the key unlocked. */
-public long getLockPriority() {
- return CommitCommands.hasSteps(getCommand().type()) ? CommitCommands.getPriority(getCommand()) : Long.MIN_VALUE;
-}
+    /** Orders the writes that a lock has blocked: first those that release other locks, and last those that lock the key again. */
+public long getWaitRank() {
+return switch (getCommand().type()) {
+case TXNDECIDE -> -1;
+case TXNPREPARE -> CommitCommands.getPriority(getCommand());
+default -> 0;
+};
+    }
 
-/** Returns whether waiting for {@code lock}, which has blocked this write, could be part of a deadlock that this write must end. */
-public boolean mustYieldTo(KeyLock lock) {
- return CommitCommands.hasOtherLocks(getCommand()) && getLockPriority() >= lock.priority();
-}
+    /** Returns whether waiting for {@code lock}, which has blocked this write, could be part of a deadlock that this write must end. */
+    public boolean mustYieldTo(KeyLock lock) {
+        return CommitCommands.hasOtherLocks(getCommand()) && CommitCommands.getPriority(getCommand()) >= lock.priority();
+    }
 
-/** Makes the write abort its attempt, instead of being blocked, at a lock to which it {@linkplain #mustYieldTo must yield}. */
-public void enableYielding() {
- isYielding = true;
-}
+    /** Makes the write abort its attempt, instead of being blocked, at a lock to which it {@linkplain #mustYieldTo must yield}. */
+    public void enableYielding() {
+        isYielding = true;
+    }
 
-boolean isYielding() {
- return isYielding;
-}
+    boolean isYielding() {
+        return isYielding;
+    }
 
-/** Throws CommandException if the arguments are not a valid write. */
+    /** Throws CommandException if the arguments are not a valid write. */
     DataCommand getCommand() {
         if (command == null) {
             command = CommandEngine.parseCommand(arguments, true);
             if (command.type() == CommandType.TXNDECIDE) {
- digest = RequestDigests.computeDigest(CommitCommands.parseTransaction(arguments));
-} else if (!CommitCommands.isCommitCommand(command.type())) {
- digest = RequestDigests.computeDigest(command);
-}
+                digest = RequestDigests.computeDigest(CommitCommands.parseTransaction(arguments));
+            } else if (!CommitCommands.isCommitCommand(command.type())) {
+                digest = RequestDigests.computeDigest(command);
+            }
         }
         return command;
     }

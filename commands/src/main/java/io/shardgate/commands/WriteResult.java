@@ -1,15 +1,15 @@
 package io.shardgate.commands;
 
-import org.jspecify.annotations.Nullable;
-import io.shardgate.commands.keyspace.KeyLock;
-import io.shardgate.protocol.RespValues;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.keyspace.KeyHead;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.LastDeletions;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.Arguments;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a write. The node sends {@code reply}, one RESP3 value, once everything that it has logged is committed.
@@ -26,14 +26,21 @@ public record WriteResult(
         long sequence,
         boolean isDuplicate,
         boolean dependsOnSequence,
-        List<Integer> sequenceOffsets, @Nullable KeyLock blockingLock) {
- public WriteResult(byte[] reply, List<RowChange> changes, long sequence, boolean isDuplicate, boolean dependsOnSequence, List<Integer> sequenceOffsets) {
-   this(reply, changes, sequence, isDuplicate, dependsOnSequence, sequenceOffsets, null);
- }
+        List<Integer> sequenceOffsets,
+        @Nullable KeyLock blockingLock) {
+    public WriteResult(
+            byte[] reply,
+            List<RowChange> changes,
+            long sequence,
+            boolean isDuplicate,
+            boolean dependsOnSequence,
+            List<Integer> sequenceOffsets) {
+        this(reply, changes, sequence, isDuplicate, dependsOnSequence, sequenceOffsets, null);
+    }
 
- static WriteResult createBlocked(KeyLock lock) {
-   return new WriteResult(RespValues.NULL, List.of(), 0, false, false, List.of(), lock);
- }
+    static WriteResult createBlocked(KeyLock lock) {
+        return new WriteResult(RespValues.NULL, List.of(), 0, false, false, List.of(), lock);
+    }
 
     public boolean isRebasableTo(long newSequence) {
         return newSequence == sequence

@@ -53,7 +53,9 @@ public final class RequestIds {
 
     /** Returns the time of a UUIDv7. Any other request ID is permanent, and has none. */
     public static OptionalLong findTimeMillis(byte[] requestId) {
-        if (requestId.length != TEXT_LENGTH || requestId[14] != '7' || Character.digit(requestId[19], 16) >> 2 != 0b10) {
+        if (requestId.length != TEXT_LENGTH
+                || requestId[14] != '7'
+                || Character.digit(requestId[19], 16) >> 2 != 0b10) {
             return OptionalLong.empty();
         }
         long timeMillis = 0;

@@ -161,11 +161,11 @@ public final class SessionToken {
     }
 
     /** Returns this token without the entries of shards other than {@code shardId}. */
-public SessionToken retainEntry(int shardId) {
-return createEmpty(getClusterId()).raiseEntry(shardId, getSequence(shardId));
-}
+    public SessionToken retainEntry(int shardId) {
+        return createEmpty(getClusterId()).raiseEntry(shardId, getSequence(shardId));
+    }
 
-/** Returns at most {@link #MAX_TEXT_LENGTH} URL-safe ASCII bytes. */
+    /** Returns at most {@link #MAX_TEXT_LENGTH} URL-safe ASCII bytes. */
     public byte[] encodeText() {
         return ENCODER.encode(bytes);
     }

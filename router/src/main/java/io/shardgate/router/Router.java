@@ -1,8 +1,5 @@
 package io.shardgate.router;
 
-import io.shardgate.core.message.DataMessage.TransactionReport;
-import io.shardgate.router.transaction.TransactionPlan;
-import io.shardgate.router.transaction.Transactions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -12,6 +9,7 @@ import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.message.Message;
@@ -43,6 +41,8 @@ import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.TrafficReporter;
+import io.shardgate.router.transaction.TransactionPlan;
+import io.shardgate.router.transaction.Transactions;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,7 @@ public final class Router implements StateMachine {
     private final ResponseHandler responses;
     private final RequestMonitor monitor;
     private final PoolRefresher poolRefresher;
-private final Transactions transactions;
+    private final Transactions transactions;
 
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
@@ -104,8 +104,9 @@ private final Transactions transactions;
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
 
-        transactions = new Transactions(environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
-trafficReporter = new TrafficReporter(environment, routes, subscription);
+        transactions = new Transactions(
+                environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
+        trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
     @Override
@@ -183,10 +184,10 @@ trafficReporter = new TrafficReporter(environment, routes, subscription);
     /** Routes {@code request}, and calls {@code callback} exactly once, possibly before returning. */
     public void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
         if (TransactionPlan.hasSeveralParts(request.command(), getPools())) {
-transactions.submitTransaction(request, callback);
-return;
-}
-routes.getShard(request.shardId()).countRequest();
+            transactions.submitTransaction(request, callback);
+            return;
+        }
+        routes.getShard(request.shardId()).countRequest();
         if (request.command().type() == CommandType.SHARDSCAN && getPools().hasPools()) {
             dispatcher.submitRequest(request, page -> poolRefresher.completeScanPage(request, page, callback));
         } else {
@@ -261,7 +262,7 @@ routes.getShard(request.shardId()).countRequest();
                 return;
             }
             case TransactionReport report -> transactions.handleReport(report);
-case PingReply reply -> reachability.handlePingReply(node, reply);
+            case PingReply reply -> reachability.handlePingReply(node, reply);
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

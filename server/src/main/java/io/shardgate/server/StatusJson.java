@@ -1,6 +1,5 @@
 package io.shardgate.server;
 
-import io.shardgate.core.admin.TransactionStatus;
 import io.shardgate.core.admin.BalancerStatus;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
@@ -10,6 +9,7 @@ import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.ClusterStatus.TermChange;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.ProcessStatus;
+import io.shardgate.core.admin.TransactionStatus;
 import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.RebuildProgress;
 import java.time.Instant;
@@ -55,8 +55,11 @@ public final class StatusJson {
                         .toList());
         json.putArray("termChanges")
                 .addAll(status.termChanges().stream().map(StatusJson::toJson).toList());
-        json.putArray("unresolvedTransactions").addAll(status.unresolvedTransactions().stream().map(StatusJson::toJson).toList());
-json.setAll(toJson(status.moves()));
+        json.putArray("unresolvedTransactions")
+                .addAll(status.unresolvedTransactions().stream()
+                        .map(StatusJson::toJson)
+                        .toList());
+        json.setAll(toJson(status.moves()));
         status.placement().spareIds().forEach(json.putArray("spares")::add);
         ObjectNode placement = json.putObject("placement")
                 .put("primarySpread", status.placement().primarySpread());
@@ -221,10 +224,13 @@ json.setAll(toJson(status.moves()));
                 .put("misplacedShardCount", pool.misplacedShardCount());
     }
 
-private static ObjectNode toJson(TransactionStatus transaction) {
-ObjectNode json = JsonNodeFactory.instance.objectNode().put("attemptId", transaction.attemptId()).put("shard", transaction.shardId())
-.put("ageMillis", transaction.ageMillis()).put("state", transaction.isCommitted() ? "committed" : "locked").put("homeKey", transaction.homeKey());
-transaction.participantKeys().forEach(json.putArray("participantKeys")::add);
-return json;
-}
+    private static ObjectNode toJson(TransactionStatus transaction) {
+        ObjectNode json = JsonMapper.shared().createObjectNode().put("attemptId", transaction.attemptId())
+                .put("shard", transaction.shardId())
+                .put("ageMillis", transaction.ageMillis())
+                .put("state", transaction.isCommitted() ? "committed" : "locked")
+                .put("homeKey", transaction.homeKey());
+        transaction.participantKeys().forEach(json.putArray("participantKeys")::add);
+        return json;
+    }
 }

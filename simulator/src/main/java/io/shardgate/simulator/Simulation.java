@@ -1,7 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.workload.TradeWorkload;
-import java.util.function.IntConsumer;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -25,11 +23,13 @@ import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
 import io.shardgate.simulator.workload.Players;
 import io.shardgate.simulator.workload.StaleRouter;
+import io.shardgate.simulator.workload.TradeWorkload;
 import io.shardgate.simulator.workload.Workload;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One seeded run: it creates a cluster, injects faults under load, and then requires the cluster to recover. */
@@ -80,10 +80,10 @@ public final class Simulation {
     }
 
     static boolean hasTrades(long seed) {
-return Math.floorMod(seed, 4) < 2;
-}
+        return Math.floorMod(seed, 4) < 2;
+    }
 
-private static void runPhases(SimulationContext context, long seed) {
+    private static void runPhases(SimulationContext context, long seed) {
         SeededRandom random = context.random();
         ClusterSettings settings = ClusterSettings.createRandom(random);
         RandomPlacement placement = hasForcedRecoveries(seed)
@@ -116,13 +116,14 @@ private static void runPhases(SimulationContext context, long seed) {
         Players players = new Players(cluster, random.nextInt(1, 4));
         Workload workload = new Workload(cluster, players);
         StaleRouter staleRouter = new StaleRouter(cluster, players, checkers.shards());
-        Optional<TradeWorkload> trades = hasTrades(seed) ? Optional.of(new TradeWorkload(cluster, players)) : Optional.empty();
-IntConsumer burstStarter = shardId -> {
-workload.startBurst(shardId);
-trades.ifPresent(TradeWorkload::startBurst);
-};
-FaultInjector faults = new FaultInjector(cluster, () -> burstStarter.accept(-1));
-RandomMoves moves = new RandomMoves(cluster, burstStarter);
+        Optional<TradeWorkload> trades =
+                hasTrades(seed) ? Optional.of(new TradeWorkload(cluster, players)) : Optional.empty();
+        IntConsumer burstStarter = shardId -> {
+            workload.startBurst(shardId);
+            trades.ifPresent(TradeWorkload::startBurst);
+        };
+        FaultInjector faults = new FaultInjector(cluster, () -> burstStarter.accept(-1));
+        RandomMoves moves = new RandomMoves(cluster, burstStarter);
 
         cluster.createCluster();
         if (Math.floorMod(seed, 10) == 7
@@ -137,7 +138,7 @@ RandomMoves moves = new RandomMoves(cluster, burstStarter);
         long durationNanos = random.nextLogUniform(2000 * MILLISECOND, 12 * SECOND);
         workload.startLoad(durationNanos / OPERATION_COUNT, OPERATION_COUNT);
         trades.ifPresent(load -> load.startLoad(3 * durationNanos / OPERATION_COUNT));
-staleRouter.startProcess();
+        staleRouter.startProcess();
         faults.startInjection();
         moves.startMoves();
         RandomPools.scheduleCommands(cluster, regions);
@@ -148,7 +149,7 @@ staleRouter.startProcess();
         faults.recoverBlockedGroups();
         moves.stopMoves();
         workload.stopLoad();
-trades.ifPresent(TradeWorkload::stopLoad);
+        trades.ifPresent(TradeWorkload::stopLoad);
         staleRouter.killProcess();
         cluster.waitUntilResolved(() -> cluster.getAdmin().hasRunningCommand()
                 ? Optional.of("an administrative command has not ended")
@@ -157,7 +158,7 @@ trades.ifPresent(TradeWorkload::stopLoad);
         RandomPools.waitUntilAdded(cluster);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
-trades.ifPresent(TradeWorkload::checkFinalState);
+        trades.ifPresent(TradeWorkload::checkFinalState);
         ConvergenceChecker.waitUntilConverged(cluster);
         backup.ifPresent(RandomBackup::checkRecovery);
     }

@@ -52,12 +52,13 @@ class PoolRoutingTest extends PoolScenario {
     }
 
     @Test
-void transactionWritesEqualSlotsOfDifferentPools() {
-assertThat(runPipeline("TXN 3 SET " + EU_KEY + " 1 3 SET " + US_KEY + " 2", "GET " + EU_KEY, "GET " + US_KEY))
-.map(Reply::toString).containsExactly("[1, [OK, OK]]", "1", "2");
-}
+    void transactionWritesEqualSlotsOfDifferentPools() {
+        assertThat(runPipeline("TXN 3 SET " + EU_KEY + " 1 3 SET " + US_KEY + " 2", "GET " + EU_KEY, "GET " + US_KEY))
+                .map(Reply::toString)
+                .containsExactly("[1, [OK, OK]]", "1", "2");
+    }
 
-@Test
+    @Test
     void pipelineDoesNotBatchEqualSlotsOfDifferentPools() {
         runPipeline("SET " + EU_KEY + " a", "SET " + EU_KEY + " b", "SET " + US_KEY + " c", "SET " + US_KEY + " d");
 

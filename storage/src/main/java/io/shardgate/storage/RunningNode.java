@@ -390,7 +390,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         for (ShardState shard : data.state().listShards()) {
             if (shard.getShardId() % TickTimer.STEPS_PER_SECOND == step) {
                 requests.freeUnusedRows(shard);
-requests.createTransactionReport(shard).ifPresent(coordinator::sendMessage);
+                requests.createTransactionReport(shard).ifPresent(coordinator::sendMessage);
             }
         }
         // The primary samples these counts once a second, and would otherwise see no report in one sample and two in

@@ -74,7 +74,8 @@ public final class CommandExecution {
             case SHARDEXEC -> executeQueuedCommands(command.steps());
             case REQUIRE, REQUIREVERSION, WATCHED, REQUESTID, SHARDPOOLS, GETREPLY, CANCELREQUEST ->
                 throw new CommandException("ERR " + type + " is not valid at this position");
-case TXNPREPARE, TXNDECIDE, TXNQUERY, TXNRESOLVE, TXNFORGET -> throw new IllegalArgumentException("type=" + type + " needs a CommitExecution");
+            case TXNPREPARE, TXNDECIDE, TXNQUERY, TXNRESOLVE, TXNFORGET ->
+                throw new IllegalArgumentException("type=" + type + " needs a CommitExecution");
         }
         reply.checkSize(0);
     }

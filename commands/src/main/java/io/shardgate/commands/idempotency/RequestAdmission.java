@@ -105,7 +105,8 @@ public final class RequestAdmission {
     /** Returns whether the attempt of a transaction has an abort record, or may have had one. */
     public static boolean isAttemptAborted(RowBuffer rows, byte[] hashTag, byte[] attemptId) {
         Uuid uuid = parseAttemptId(attemptId);
-        return uuid.getTimeMillis() < RetentionState.loadState(rows).watermarkMillis() || rows.findRecord(createAbortKey(hashTag, uuid)) != null;
+        return uuid.getTimeMillis() < RetentionState.loadState(rows).watermarkMillis()
+                || rows.findRecord(createAbortKey(hashTag, uuid)) != null;
     }
 
     /** Makes {@link #isAttemptAborted} true forever, whatever the time in {@code attemptId}. */
@@ -114,7 +115,9 @@ public final class RequestAdmission {
             Uuid uuid = parseAttemptId(attemptId);
             byte[] key = createAbortKey(hashTag, uuid);
             addBatch(rows, RetentionState.loadState(rows), uuid.getTimeMillis(), time);
-            rows.putUncachedRow(key, RequestRecord.createCancellation(0, rows.getSequence() + 1).encodeRow(key, hashTag));
+            rows.putUncachedRow(
+                    key,
+                    RequestRecord.createCancellation(0, rows.getSequence() + 1).encodeRow(key, hashTag));
         }
     }
 

@@ -23,11 +23,11 @@ public record KeyEntry(byte[] key, byte[] headKey, @Nullable KeyHead head, Field
     }
 
     /** Returns whether {@code TYPE} has the same reply for both entries. */
-public boolean hasSameType(KeyEntry other) {
- return (head == null) == (other.head == null) && isHash() == other.isHash();
-}
+    public boolean hasSameType(KeyEntry other) {
+        return (head == null) == (other.head == null) && isHash() == other.isHash();
+    }
 
-public boolean hasFormerRows() {
+    public boolean hasFormerRows() {
         return head != null && head.hasFormerRows();
     }
 

@@ -79,12 +79,12 @@ public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, by
     }
 
     /** Replaces {@code oldVersion} in the {@code fragments} that one write logs for a head. A {@link KeyLock} has its sequence at the same offset. */
-public static void replaceVersion(byte[] fragments, long oldVersion, long version) {
-ByteBuffer bytes = ByteBuffer.wrap(fragments);
+    public static void replaceVersion(byte[] fragments, long oldVersion, long version) {
+        ByteBuffer bytes = ByteBuffer.wrap(fragments);
         for (FieldRows.Fragment fragment : FieldRows.listFragments(fragments)) {
             int offset = fragment.headerStart() + VERSION_OFFSET;
-if (fragment.headerEnd() > fragment.headerStart() && bytes.getLong(offset) == oldVersion) {
-bytes.putLong(offset, version);
+            if (fragment.headerEnd() > fragment.headerStart() && bytes.getLong(offset) == oldVersion) {
+                bytes.putLong(offset, version);
             }
         }
     }

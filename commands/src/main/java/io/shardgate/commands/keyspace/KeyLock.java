@@ -1,13 +1,14 @@
 package io.shardgate.commands.keyspace;
 
-import org.jspecify.annotations.Nullable;
-import io.shardgate.core.row.RowChange;
-import java.nio.ByteBuffer;
-import io.shardgate.core.row.RecordReader;
-import java.util.List;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowChange.Kind;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A transaction's lock on one key. Invariant: until it is released, no write changes or examines the key, and no read that must see the
  * write at {@code prepareSequence} returns it.
@@ -35,7 +36,11 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
                 .putLong(priority)
                 .put(header)
                 .array();
-        changeHead(rows, record == null ? Kind.PUT : Kind.APPEND, headKey, FieldRows.encodeFragment(lockedHeader, List.of()));
+        changeHead(
+                rows,
+                record == null ? Kind.PUT : Kind.APPEND,
+                headKey,
+                FieldRows.encodeFragment(lockedHeader, List.of()));
     }
 
     public static @Nullable KeyLock findLock(RecordReader rows, byte[] headKey) {
@@ -47,7 +52,11 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
     static @Nullable KeyLock decodeLock(byte[] headKey, ByteBuffer bytes, int offset) {
         return bytes.get(offset) != CODE
                 ? null
-                : new KeyLock(headKey, bytes.getLong(offset + 2), bytes.getLong(offset + 2 + Long.BYTES), bytes.get(offset + 1) != 0);
+                : new KeyLock(
+                        headKey,
+                        bytes.getLong(offset + 2),
+                        bytes.getLong(offset + 2 + Long.BYTES),
+                        bytes.get(offset + 1) != 0);
     }
 
     /** Returns the offset of the {@link KeyHead} in the header that starts at {@code offset}. */

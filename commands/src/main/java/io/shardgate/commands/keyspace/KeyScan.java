@@ -1,10 +1,10 @@
 package io.shardgate.commands.keyspace;
 
-import java.nio.ByteBuffer;
-import io.shardgate.core.row.FieldRows;
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
+import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.ScanCursors;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,15 +53,16 @@ public final class KeyScan {
 
     private boolean visitHead(byte[] headKey, byte[] row) {
         FieldRows.Fragment last = FieldRows.listFragments(row).getLast();
-KeyLock lock = KeyLock.decodeLock(headKey, ByteBuffer.wrap(row), last.headerStart());
-if (lock != null && (lock.changesListing() || keyspace.getRows().getBudget().isWrite())) {
-keyspace.checkLock(lock);
-}
-int headStart = last.headerStart() + (lock == null ? 0 : KeyLock.PREFIX_BYTES);
-if (headStart < last.headerEnd()) {
-visitFormerKeysUpTo(headKey);
-visitKey(headKey, Encoding.fromCode(row[headStart]), row.length);
-}
+        KeyLock lock = KeyLock.decodeLock(headKey, ByteBuffer.wrap(row), last.headerStart());
+        if (lock != null
+                && (lock.changesListing() || keyspace.getRows().getBudget().isWrite())) {
+            keyspace.checkLock(lock);
+        }
+        int headStart = last.headerStart() + (lock == null ? 0 : KeyLock.PREFIX_BYTES);
+        if (headStart < last.headerEnd()) {
+            visitFormerKeysUpTo(headKey);
+            visitKey(headKey, Encoding.fromCode(row[headStart]), row.length);
+        }
         return isRunning;
     }
 

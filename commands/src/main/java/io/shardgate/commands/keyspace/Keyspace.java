@@ -32,8 +32,8 @@ public final class Keyspace {
     private int objectCount;
     private boolean hasExposedWriteSequence;
     private boolean keepsVersions;
-private long maxBlockingSequence = Long.MAX_VALUE;
-private boolean hasIgnoredLock;
+    private long maxBlockingSequence = Long.MAX_VALUE;
+    private boolean hasIgnoredLock;
 
     public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) {
         this(rows, limits, formerLayout, ExecutionContext.WITHOUT_TIME);
@@ -61,11 +61,11 @@ private boolean hasIgnoredLock;
     }
 
     /** Returns a view of the same rows for another execution. Only one of the two may allocate object IDs. */
-public Keyspace withContext(ExecutionContext otherContext) {
-return new Keyspace(rows, limits, formerLayout, otherContext);
-}
+    public Keyspace withContext(ExecutionContext otherContext) {
+        return new Keyspace(rows, limits, formerLayout, otherContext);
+    }
 
-public RowBuffer getRows() {
+    public RowBuffer getRows() {
         return rows;
     }
 

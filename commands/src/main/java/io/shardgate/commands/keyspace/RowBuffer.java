@@ -132,11 +132,11 @@ public final class RowBuffer implements RecordReader {
     }
 
     /** Deletes a row, and logs {@code description} with that change. */
-public void deleteDescribedRow(byte[] key, byte[] description) {
- addChange(new RowChange(Kind.DELETE, key, description), description.length, true);
-}
+    public void deleteDescribedRow(byte[] key, byte[] description) {
+        addChange(new RowChange(Kind.DELETE, key, description), description.length, true);
+    }
 
-/** Deletes the former row of a field without charging the budget, which counts the field's new value. */
+    /** Deletes the former row of a field without charging the budget, which counts the field's new value. */
     public void deleteReplacedRow(byte[] key) {
         addChange(RowChange.createChange(key, null), -((long) Limits.ROW_OVERHEAD_BYTES + key.length), true);
     }

@@ -1,13 +1,13 @@
 package io.shardgate.commands.migration;
 
-import io.shardgate.commands.keyspace.RowKeys;
-import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.idempotency.RequestKeys;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.keyspace.KeyEntry;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.StoredHash;
 import io.shardgate.commands.keyspace.StoredString;
 import io.shardgate.core.row.Field;
@@ -119,9 +119,9 @@ public final class Format1Conversion {
     private @Nullable Cursor convertKey(Cursor cursor, boolean isFirstKey) {
         byte[] key = Format1Head.copyKeyName(cursor.headKey());
         if (KeyLock.findLock(rows, RowKeys.createHeadKey(key)) != null) {
- return cursor;
-}
-byte[] nextRequestId = addHashTagToRecords(Slots.getHashTag(key), cursor.requestId());
+            return cursor;
+        }
+        byte[] nextRequestId = addHashTagToRecords(Slots.getHashTag(key), cursor.requestId());
         if (nextRequestId != null) {
             return new Cursor(cursor.headKey(), nextRequestId, cursor.fieldPosition(), finishedTags);
         }

@@ -1,11 +1,12 @@
 package io.shardgate.commands.transaction;
 
 import io.shardgate.commands.keyspace.ExecutionContext;
-import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.core.row.RowNumbers;
-import java.nio.ByteBuffer;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.DataCommand;
+import java.nio.ByteBuffer;
+
 /**
  * A participant's promise to run its steps if the home commits. Its keys are locked, so executing the steps again in the same context gives
  * the result with which it has voted.
@@ -33,7 +34,11 @@ public record Intent(DataCommand prepare, ExecutionContext context) {
         for (byte[] argument : arguments) {
             byteCount += RowNumbers.getEncodedLength(argument.length) + argument.length;
         }
-        ByteBuffer output = ByteBuffer.allocate(byteCount).putInt((int) CommitCommands.getTimeoutMillis(prepare)).putLong(context.timeMillis()).putLong(context.deadlineBaseMillis()).putLong(context.randomSeed());
+        ByteBuffer output = ByteBuffer.allocate(byteCount)
+                .putInt((int) CommitCommands.getTimeoutMillis(prepare))
+                .putLong(context.timeMillis())
+                .putLong(context.deadlineBaseMillis())
+                .putLong(context.randomSeed());
         RowNumbers.writeNumber(output, arguments.length);
         for (byte[] argument : arguments) {
             RowNumbers.writeNumber(output, argument.length);

@@ -1,16 +1,17 @@
 package io.shardgate.commands.transaction;
 
-import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.protocol.command.CommitDecision;
-import java.util.Arrays;
-import io.shardgate.core.row.RowChange;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
 import io.shardgate.commands.keyspace.RowBuffer;
-import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.topology.UnresolvedTransaction;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.DataCommand;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * The keys of {@link RowTables#TRANSACTIONS}: the table, the slot in 2 bytes, the kind of row and the attempt ID. The table's first key
  * is an empty <em>marker</em>, which a shard has from its first transaction on.
@@ -49,16 +50,24 @@ public final class TransactionRows {
     }
 
     /** Describes an intent or a decision of the age {@code ageMillis}, if that exceeds its timeout. */
-    public static Optional<UnresolvedTransaction> describeIfOverdue(int shardId, byte[] key, byte[] row, long ageMillis) {
-        if (ageMillis < (isDecision(key) ? UnresolvedTransaction.DECISION_TIMEOUT_MILLIS : Intent.readTimeoutMillis(row))) {
+    public static Optional<UnresolvedTransaction> describeIfOverdue(
+            int shardId, byte[] key, byte[] row, long ageMillis) {
+        if (ageMillis
+                < (isDecision(key) ? UnresolvedTransaction.DECISION_TIMEOUT_MILLIS : Intent.readTimeoutMillis(row))) {
             return Optional.empty();
         } else if (isDecision(key)) {
             CommitDecision decision = CommitDecision.decodeValue(row);
-            return Optional.of(new UnresolvedTransaction(shardId, copyAttemptId(key), decision.homeKey(), decision.listParticipantKeys(), true, ageMillis));
+            return Optional.of(new UnresolvedTransaction(
+                    shardId, copyAttemptId(key), decision.homeKey(), decision.listParticipantKeys(), true, ageMillis));
         }
         DataCommand prepare = Intent.decodeRow(row).prepare();
         return Optional.of(new UnresolvedTransaction(
-                shardId, copyAttemptId(key), CommitCommands.getHomeKey(prepare), List.of(CommitCommands.getKey(prepare)), false, ageMillis));
+                shardId,
+                copyAttemptId(key),
+                CommitCommands.getHomeKey(prepare),
+                List.of(CommitCommands.getKey(prepare)),
+                false,
+                ageMillis));
     }
 
     static byte[] copyAttemptId(byte[] key) {
@@ -70,6 +79,11 @@ public final class TransactionRows {
     }
 
     private static byte[] createKey(int slot, byte kind, byte[] attemptId) {
-        return ByteBuffer.allocate(KIND_OFFSET + 1 + attemptId.length).put(RowTables.TRANSACTIONS).putShort((short) slot).put(kind).put(attemptId).array();
+        return ByteBuffer.allocate(KIND_OFFSET + 1 + attemptId.length)
+                .put(RowTables.TRANSACTIONS)
+                .putShort((short) slot)
+                .put(kind)
+                .put(attemptId)
+                .array();
     }
 }

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -23,6 +22,7 @@ import io.shardgate.core.admin.ClusterStatus.Role;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.PoolTable;
@@ -41,7 +41,7 @@ public final class StatusBuilder {
     private final PoolCommands pools;
     private final BackupManager backups;
     private final ArchiveRestore restore;
-private final TransactionRegistry transactions;
+    private final TransactionRegistry transactions;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -63,7 +63,7 @@ private final TransactionRegistry transactions;
             BackupManager backups,
             ArchiveRestore restore) {
         this.restore = restore;
-this.transactions = new TransactionRegistry(context);
+        this.transactions = new TransactionRegistry(context);
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -78,12 +78,12 @@ this.transactions = new TransactionRegistry(context);
     }
 
     public void handleTransactionReport(TransactionReport report) {
-if (report.clusterId() == state.getClusterId()) {
-transactions.recordReport(report.transactions());
-}
-}
+        if (report.clusterId() == state.getClusterId()) {
+            transactions.recordReport(report.transactions());
+        }
+    }
 
-public ClusterStatus buildStatus() {
+    public ClusterStatus buildStatus() {
         PoolTable table = state.createPoolTable();
         List<ShardStatus> shards = state.getShards().stream()
                 .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id)))
@@ -105,7 +105,8 @@ public ClusterStatus buildStatus() {
                 formatLevels.getFormatLevel(),
                 placement.getStatus(),
                 state.termChanges.listChanges(),
-                pools.listStatuses(), transactions.listTransactions());
+                pools.listStatuses(),
+                transactions.listTransactions());
     }
 
     private List<String> listProblems() {

@@ -1,12 +1,13 @@
 package io.shardgate.coordinator.admin;
 
-import java.util.List;
-import java.util.Comparator;
-import java.util.TreeMap;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.admin.TransactionStatus;
-import java.util.Map;
 import io.shardgate.core.topology.UnresolvedTransaction;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** The unresolved transactions that primaries have recently reported. Only the cluster's status uses them. */
 final class TransactionRegistry {
     private static final long REPORT_VALIDITY_MILLIS = 3_000;
@@ -30,10 +31,13 @@ final class TransactionRegistry {
 
     /** Returns the oldest ones first. */
     List<TransactionStatus> listTransactions() {
-        reportsByShardId.values().removeIf(report -> context.getMillis() - report.receivedAtMillis > REPORT_VALIDITY_MILLIS);
+        reportsByShardId
+                .values()
+                .removeIf(report -> context.getMillis() - report.receivedAtMillis > REPORT_VALIDITY_MILLIS);
         return reportsByShardId.values().stream()
                 .flatMap(report -> report.transactions.stream())
-                .sorted(Comparator.comparingLong(UnresolvedTransaction::ageMillis).reversed())
+                .sorted(Comparator.comparingLong(UnresolvedTransaction::ageMillis)
+                        .reversed())
                 .limit(MAX_LISTED_COUNT)
                 .map(TransactionStatus::fromReport)
                 .toList();

@@ -36,7 +36,8 @@ public record ClusterStatus(
         @Tag(30) int formatLevel,
         @Tag(60) PlacementStatus placement,
         @Tag(80) List<TermChange> termChanges,
-        @Tag(130) List<PoolStatus> pools, @Tag(190) List<TransactionStatus> unresolvedTransactions) {
+        @Tag(130) List<PoolStatus> pools,
+        @Tag(190) List<TransactionStatus> unresolvedTransactions) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *

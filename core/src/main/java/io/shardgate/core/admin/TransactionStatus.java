@@ -1,9 +1,11 @@
 package io.shardgate.core.admin;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.shardgate.core.topology.UnresolvedTransaction;
+
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.UnresolvedTransaction;
+import java.util.List;
+
 /** An {@link UnresolvedTransaction} with its keys as UTF-8 text. */
 public record TransactionStatus(
         @Tag(1) int shardId,
@@ -17,7 +19,9 @@ public record TransactionStatus(
                 report.shardId(),
                 new String(report.attemptId(), UTF_8),
                 new String(report.homeKey(), UTF_8),
-                report.participantKeys().stream().map(key -> new String(key, UTF_8)).toList(),
+                report.participantKeys().stream()
+                        .map(key -> new String(key, UTF_8))
+                        .toList(),
                 report.isCommitted(),
                 report.ageMillis());
     }

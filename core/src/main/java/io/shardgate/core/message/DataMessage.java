@@ -1,10 +1,10 @@
 package io.shardgate.core.message;
 
-import java.util.List;
-import io.shardgate.core.topology.UnresolvedTransaction;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.core.topology.UnresolvedTransaction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Messages between a router and a storage node. */
@@ -131,15 +131,19 @@ public sealed interface DataMessage extends Message {
             @Tag(1) long callId,
             @Tag(2) byte[] reply,
             @Tag(3) long sequence,
-            @Tag(4) boolean isDuplicate, @Tag(5) RoutingHints hints, @Tag(value = 6, level = 4) long transactionSequence) implements DataMessage {
- public DataReply(long callId, byte[] reply, long sequence, boolean isDuplicate, RoutingHints hints) {
-   this(callId, reply, sequence, isDuplicate, hints, 0);
- }
-}
+            @Tag(4) boolean isDuplicate,
+            @Tag(5) RoutingHints hints,
+            @Tag(value = 6, level = 4) long transactionSequence)
+            implements DataMessage {
+        public DataReply(long callId, byte[] reply, long sequence, boolean isDuplicate, RoutingHints hints) {
+            this(callId, reply, sequence, isDuplicate, hints, 0);
+        }
+    }
 
-/** Asks a router to resolve transactions. */
-@Tag(value = 190, level = 4)
-record TransactionReport(@Tag(1) long clusterId, @Tag(2) List<UnresolvedTransaction> transactions) implements DataMessage {}
+    /** Asks a router to resolve transactions. */
+    @Tag(value = 190, level = 4)
+    record TransactionReport(@Tag(1) long clusterId, @Tag(2) List<UnresolvedTransaction> transactions)
+            implements DataMessage {}
 
     /**
      * The request was not executed, except with {@link RefusalReason#OUTCOME_UNKNOWN}.

@@ -173,7 +173,7 @@ final class RequestPathCodecs {
         writeLong(output, 7, hints.commitIndex());
         writeEnd(output, 5);
         writeLong(output, 6, reply.transactionSequence());
-writeEnd(output, DATA_REPLY);
+        writeEnd(output, DATA_REPLY);
     }
 
     private static @Nullable DataReply readReply(ByteBuf input) {
@@ -192,7 +192,9 @@ writeEnd(output, DATA_REPLY);
                 readInt(input, 5),
                 readInt(input, 6),
                 readLong(input, 7));
-        return readEnd(input, 5) ? new DataReply(callId, reply, sequence, isDuplicate, hints, readLong(input, 6)) : null;
+        return readEnd(input, 5)
+                ? new DataReply(callId, reply, sequence, isDuplicate, hints, readLong(input, 6))
+                : null;
     }
 
     private static void writeAppend(ByteBuf output, Append append) {

@@ -2,6 +2,7 @@ package io.shardgate.core.topology;
 
 import io.shardgate.core.codec.Tag;
 import java.util.List;
+
 /**
  * An intent or a decision that has outlasted its timeout.
  *

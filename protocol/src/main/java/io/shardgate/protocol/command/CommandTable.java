@@ -117,8 +117,8 @@ public final class CommandTable {
         if (type == CommandType.TXN || type == CommandType.SHARDEXEC) {
             return parseTransaction(type, arguments);
         } else if (CommitCommands.hasSteps(type)) {
-return CommitCommands.parseWithSteps(type, arguments);
-}
+            return CommitCommands.parseWithSteps(type, arguments);
+        }
         checkLimits(type, arguments);
         checkWriteBytes(computeFieldBytes(type, arguments));
         boolean isWrite = type.getCategory() == Category.WRITE || CommitCommands.isResolution(type);
@@ -152,15 +152,15 @@ return CommitCommands.parseWithSteps(type, arguments);
         for (DataCommand step : steps) {
             fieldBytes += computeFieldBytes(step.type(), step.arguments());
             if (step.slot() == DataCommand.MULTIPLE_SLOTS || (step.slot() != slot && type != CommandType.TXN)) {
-throw new CommandException(CROSS_SLOT_ERROR);
-}
-slot = step.slot() == slot ? slot : DataCommand.MULTIPLE_SLOTS;
+                throw new CommandException(CROSS_SLOT_ERROR);
+            }
+            slot = step.slot() == slot ? slot : DataCommand.MULTIPLE_SLOTS;
             isWrite |= step.isWrite();
         }
         if (slot == DataCommand.MULTIPLE_SLOTS && steps.stream().anyMatch(step -> step.findFirstKey() == null)) {
-throw new CommandException(CROSS_SLOT_ERROR);
-}
-checkWriteBytes(fieldBytes);
+            throw new CommandException(CROSS_SLOT_ERROR);
+        }
+        checkWriteBytes(fieldBytes);
         return new DataCommand(type, arguments, slot, isWrite, steps);
     }
 
@@ -289,7 +289,7 @@ checkWriteBytes(fieldBytes);
     }
 
     /** Returns the type of any command or step, in any case. */
-public static @Nullable CommandType findType(byte[] name) {
+    public static @Nullable CommandType findType(byte[] name) {
         for (int index = computeNameIndex(name); ; index = (index + 1) % TYPES_BY_NAME_HASH.length) {
             CommandType type = TYPES_BY_NAME_HASH[index];
             if (type == null || Arguments.isKeyword(name, type.name())) {

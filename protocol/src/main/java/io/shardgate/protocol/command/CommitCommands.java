@@ -1,13 +1,15 @@
 package io.shardgate.protocol.command;
 
-import io.shardgate.protocol.RespValues;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
-import java.util.Arrays;
 import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
 import java.util.List;
+
 /**
  * Builds and reads the internal commands of two-phase commit, which docs/transactions.md describes. Each starts with a key of its slot
  * and an attempt ID, so that it can be routed with any later shard map.
@@ -47,8 +49,14 @@ public final class CommitCommands {
 
     /** The reply is an error, or an array with the vote, which is the reply of {@code part}. The write's sequence is the prepare sequence. */
     public static DataCommand createPrepare(Attempt attempt, DataCommand part, boolean hasOtherLocks) {
-        return createWithSteps(CommandType.TXNPREPARE, attempt, part, part,
-                Arguments.formatInteger(hasOtherLocks ? 1 : 0), attempt.homeKey(), Arguments.formatInteger(attempt.timeoutMillis()));
+        return createWithSteps(
+                CommandType.TXNPREPARE,
+                attempt,
+                part,
+                part,
+                Arguments.formatInteger(hasOtherLocks ? 1 : 0),
+                attempt.homeKey(),
+                Arguments.formatInteger(attempt.timeoutMillis()));
     }
 
     /**
@@ -58,8 +66,20 @@ public final class CommitCommands {
      * @param votes one for each participant, or none to abort the attempt and only look the request ID up
      */
     public static DataCommand createDecide(
-            Attempt attempt, DataCommand transaction, DataCommand home, byte[] partIndexes, CommitDecision decision, List<byte[]> votes) {
-        return createWithSteps(CommandType.TXNDECIDE, attempt, home, transaction, partIndexes, decision.encodeValue(), RespValues.joinArray(votes));
+            Attempt attempt,
+            DataCommand transaction,
+            DataCommand home,
+            byte[] partIndexes,
+            CommitDecision decision,
+            List<byte[]> votes) {
+        return createWithSteps(
+                CommandType.TXNDECIDE,
+                attempt,
+                home,
+                transaction,
+                partIndexes,
+                decision.encodeValue(),
+                RespValues.joinArray(votes));
     }
 
     /** The reply is the {@link CommitDecision}, or a null if the attempt can no longer commit. */
@@ -83,10 +103,10 @@ public final class CommitCommands {
     }
 
     public static boolean isCommitCommand(CommandType type) {
- return hasSteps(type) || isResolution(type);
-}
+        return hasSteps(type) || isResolution(type);
+    }
 
-public static boolean hasSteps(CommandType type) {
+    public static boolean hasSteps(CommandType type) {
         return type == CommandType.TXNPREPARE || type == CommandType.TXNDECIDE;
     }
 
@@ -149,7 +169,8 @@ public static boolean hasSteps(CommandType type) {
             InternalCommands.addStep(arguments, step.arguments());
             isWrite |= step.isWrite();
         }
-        return new DataCommand(CommandType.TXN, arguments.toArray(new byte[0][]), steps.get(0).slot(), isWrite, steps);
+        return new DataCommand(
+                CommandType.TXN, arguments.toArray(new byte[0][]), steps.get(0).slot(), isWrite, steps);
     }
 
     /** Returns the reply to an attempt that will never commit. The next attempt's ID needs at least {@code minTimeMillis}. */
@@ -171,7 +192,8 @@ public static boolean hasSteps(CommandType type) {
         if (type == CommandType.TXNDECIDE) {
             byte[] partIndexes = arguments[4];
             if (partIndexes.length != steps.size()) {
-                throw new CommandException("ERR TXNDECIDE has " + partIndexes.length + " part indexes for " + steps.size() + " steps");
+                throw new CommandException(
+                        "ERR TXNDECIDE has " + partIndexes.length + " part indexes for " + steps.size() + " steps");
             }
             List<DataCommand> homeSteps = new ArrayList<>();
             for (int index = 0; index < partIndexes.length; index++) {

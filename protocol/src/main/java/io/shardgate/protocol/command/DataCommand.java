@@ -58,15 +58,15 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
     }
 
     /** Returns whether the reply may have stored values. */
-public boolean mayReturnValues() {
-return switch (type) {
-case SET -> SetOptions.parseOptions(arguments).returnsOldValue();
-case TXN -> steps.stream().anyMatch(DataCommand::mayReturnValues);
-default -> type.mayReturnValues();
-};
-}
+    public boolean mayReturnValues() {
+        return switch (type) {
+            case SET -> SetOptions.parseOptions(arguments).returnsOldValue();
+            case TXN -> steps.stream().anyMatch(DataCommand::mayReturnValues);
+            default -> type.mayReturnValues();
+        };
+    }
 
-/** Returns whether the command is a write whose reply is stored. A cancellation is idempotent without that. */
+    /** Returns whether the command is a write whose reply is stored. A cancellation is idempotent without that. */
     public boolean needsRequestId() {
         return isWrite && type != CommandType.CANCELREQUEST;
     }

@@ -1,12 +1,14 @@
 package io.shardgate.protocol.command;
 
-import io.shardgate.protocol.RespValues;
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 /** Combines the replies of a transaction's parts into the reply that its steps would get in one slot. */
 public final class TransactionReplies {
     private static final byte[] SUCCESS_PREFIX = "*2\r\n:1\r\n".getBytes(US_ASCII);
@@ -32,7 +34,10 @@ public final class TransactionReplies {
             arrays.add(Arrays.copyOfRange(reply, SUCCESS_PREFIX.length, reply.length));
         }
         byte[] results = RespValues.interleaveArrays(arrays, stepIndex -> partIndexes[stepIndex]);
-        return new RespWriter(SUCCESS_PREFIX.length + results.length).writeEncoded(SUCCESS_PREFIX).writeEncoded(results).takeBytes();
+        return new RespWriter(SUCCESS_PREFIX.length + results.length)
+                .writeEncoded(SUCCESS_PREFIX)
+                .writeEncoded(results)
+                .takeBytes();
     }
 
     /** An error without a step, such as {@code TOOLARGE}, counts as one of the part's first step. */
@@ -46,7 +51,11 @@ public final class TransactionReplies {
 
     private static byte[] replaceStepIndex(byte[] failure, int stepIndex) {
         if (failure[0] != '-') {
-            return new RespWriter().writeArrayHeader(2).writeInteger(0).writeInteger(stepIndex).takeBytes();
+            return new RespWriter()
+                    .writeArrayHeader(2)
+                    .writeInteger(0)
+                    .writeInteger(stepIndex)
+                    .takeBytes();
         }
         String[] words = splitStepError(failure);
         return words.length == 0 ? failure : (STEP_ERROR_PREFIX + stepIndex + " " + words[2]).getBytes(ISO_8859_1);

@@ -334,9 +334,8 @@ final class CommandPipeline {
             readyCommands.remove();
             waitingCount--;
             command.startNanos = router.getEnvironment().getNanoTime();
-            CallResult error = command.isWrite && command.error == null
-                    ? skippedWrites.findError(command)
-                    : command.error;
+            CallResult error =
+                    command.isWrite && command.error == null ? skippedWrites.findError(command) : command.error;
             if (error != null) {
                 skippedWrites.addCauses(command, error);
                 finishCommand(command, null, error.reply());

@@ -117,10 +117,10 @@ final class DataCommands {
                     ? FAILED_WATCH
                     : received;
             if (!part.spansShards(router.getPools())) {
-for (int slot : slots) {
-                floors.recordResult(slot, result);
+                for (int slot : slots) {
+                    floors.recordResult(slot, result);
+                }
             }
-}
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }
@@ -147,9 +147,12 @@ for (int slot : slots) {
         added.partCount = parts.size();
 
         // Nothing would bound the values in the reply of a batch of plain writes.
-boolean mayBeBatched =
-                command.isWrite() ? session != null || !command.mayReturnValues() : session == null;
-        added.batchableCommand = mayBeBatched && CommandBatcher.isBatchable(command) && !parts.getFirst().spansShards(router.getPools()) ? command : null;
+        boolean mayBeBatched = command.isWrite() ? session != null || !command.mayReturnValues() : session == null;
+        added.batchableCommand = mayBeBatched
+                        && CommandBatcher.isBatchable(command)
+                        && !parts.getFirst().spansShards(router.getPools())
+                ? command
+                : null;
         if (session != null) {
             added.session = session;
             added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());

@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param clientName names the client process, whose connections then share one part of each queue
  */
 record MultiplexOptions(
-        boolean isFragmenting, boolean hasDeadlines, boolean supportsPools, boolean supportsTransactions, byte @Nullable [] clientName) {
+        boolean isFragmenting,
+        boolean hasDeadlines,
+        boolean supportsPools,
+        boolean supportsTransactions,
+        byte @Nullable [] clientName) {
     static MultiplexOptions parseOptions(byte[][] arguments) {
         boolean isFragmenting = false;
         boolean hasDeadlines = false;
         boolean supportsPools = false;
         boolean supportsTransactions = false;
-byte[] clientName = null;
+        byte[] clientName = null;
         for (int index = 1; index < arguments.length; index++) {
             if (Arguments.isKeyword(arguments[index], "FRAGMENTS")) {
                 isFragmenting = true;
@@ -28,8 +32,8 @@ byte[] clientName = null;
             } else if (Arguments.isKeyword(arguments[index], "POOLS")) {
                 supportsPools = true;
             } else if (Arguments.isKeyword(arguments[index], "TRANSACTIONS")) {
-supportsTransactions = true;
-} else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
+                supportsTransactions = true;
+            } else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
                 clientName = ClientState.parseName(arguments[++index]);
             } else {
                 throw new CommandException(

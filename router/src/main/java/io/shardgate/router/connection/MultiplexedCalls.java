@@ -1,12 +1,12 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.CallSequences;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_WINDOW_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.CONNECTION_WINDOW_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
 
+import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -72,7 +72,7 @@ final class MultiplexedCalls {
     private boolean isFragmenting;
     private boolean hasDeadlines;
     private boolean supportsPools;
-private boolean supportsTransactions;
+    private boolean supportsTransactions;
 
     /** When a call last began to arrive, was complete, or had its progress reported. */
     private long uploadStartNanos;
@@ -100,7 +100,7 @@ private boolean supportsTransactions;
         isFragmenting |= options.isFragmenting();
         hasDeadlines |= options.hasDeadlines();
         supportsPools |= options.supportsPools();
-supportsTransactions |= options.supportsTransactions();
+        supportsTransactions |= options.supportsTransactions();
         uploadStartNanos = router.getEnvironment().getNanoTime();
     }
 
@@ -360,7 +360,10 @@ supportsTransactions |= options.supportsTransactions();
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
                 boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence);
-writeReply(callId, CallSequences.encodeSequence(result.computeTokenEntry(tokenSequence), dropsEntries), reply);
+                writeReply(
+                        callId,
+                        CallSequences.encodeSequence(result.computeTokenEntry(tokenSequence), dropsEntries),
+                        reply);
             }
             progressListener.run();
         }

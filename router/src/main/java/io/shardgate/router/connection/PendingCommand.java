@@ -63,7 +63,7 @@ final class PendingCommand {
     CallResult error;
 
     /** One for each slot on which the writes behind this command must not run. */
-List<SkippedWrites.Cause> skipCauses = List.of();
+    List<SkippedWrites.Cause> skipCauses = List.of();
 
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;

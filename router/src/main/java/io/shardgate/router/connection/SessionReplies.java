@@ -21,12 +21,12 @@ final class SessionReplies {
             newToken = newToken.raiseEntry(shardId, results[i].computeTokenEntry(token.getSequence(shardId)));
         }
         for (int i = 0; i < results.length; i++) {
-int shardId = parts.get(i).shardId();
-if (results[i].dropsOtherEntries(token.getSequence(shardId))) {
-newToken = newToken.retainEntry(shardId);
-}
-}
-byte[] text = newToken.encodeText();
+            int shardId = parts.get(i).shardId();
+            if (results[i].dropsOtherEntries(token.getSequence(shardId))) {
+                newToken = newToken.retainEntry(shardId);
+            }
+        }
+        byte[] text = newToken.encodeText();
         return new RespWriter(text.length + 32)
                 .writeArrayHeader(2)
                 .writeBulkString(text)
@@ -38,8 +38,9 @@ byte[] text = newToken.encodeText();
 
         long entry = session.token().getSequence(shardId);
         boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
-boolean dropsEntries = result.dropsOtherEntries(entry) && !session.token().retainEntry(shardId).equals(session.token());
-// A refusal of the request ID's time reveals no data, and must end in the suggested time.
+        boolean dropsEntries = result.dropsOtherEntries(entry)
+                && !session.token().retainEntry(shardId).equals(session.token());
+        // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }
 
@@ -49,8 +50,8 @@ boolean dropsEntries = result.dropsOtherEntries(entry) && !session.token().retai
             return error;
         }
         long entry = session.token().getSequence(shardId);
-SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
-token = result.dropsOtherEntries(entry) ? token.retainEntry(shardId) : token;
+        SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
+        token = result.dropsOtherEntries(entry) ? token.retainEntry(shardId) : token;
         return new RespWriter()
                 .writeEncoded(error, 0, error.length - 2)
                 .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))

@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.router.transaction.TransactionPlan;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
@@ -8,6 +7,7 @@ import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.ScanCursors;
 import io.shardgate.protocol.command.UnknownPoolException;
+import io.shardgate.router.transaction.TransactionPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,11 +19,12 @@ record ShardCommand(int shardId, DataCommand command) {
     /** Returns one part for each shard that {@code command} names, each with its keys in their original order. */
     static List<ShardCommand> splitCommand(DataCommand command, PoolTable pools) {
         if (TransactionPlan.hasSeveralParts(command, pools)) {
-// The router divides it later. The request ID and the token entry are those of its home.
-DataCommand firstStep = command.steps().getFirst();
-return List.of(new ShardCommand(splitCommand(firstStep, pools).getFirst().shardId(), command));
-}
-// A read of several keys may span shards, and so also the equal slots of different pools.
+            // The router divides it later. The request ID and the token entry are those of its home.
+            DataCommand firstStep = command.steps().getFirst();
+            return List.of(
+                    new ShardCommand(splitCommand(firstStep, pools).getFirst().shardId(), command));
+        }
+        // A read of several keys may span shards, and so also the equal slots of different pools.
         boolean maySpanPools =
                 pools.hasPools() && !command.isWrite() && command.type().getLayout() == CommandType.Layout.KEYS;
         if (command.slot() != DataCommand.MULTIPLE_SLOTS && !maySpanPools) {
@@ -66,14 +67,17 @@ return List.of(new ShardCommand(splitCommand(firstStep, pools).getFirst().shardI
     }
 
     /** Returns whether the result's sequence says nothing about some of {@link #listClusterSlots}. */
-boolean spansShards(PoolTable pools) {
- return TransactionPlan.hasSeveralParts(command, pools);
-}
+    boolean spansShards(PoolTable pools) {
+        return TransactionPlan.hasSeveralParts(command, pools);
+    }
 
-int[] listClusterSlots(PoolTable pools) {
-if (spansShards(pools)) {
-return command.getKeys().stream().mapToInt(pools::computeClusterSlot).distinct().toArray();
-}
+    int[] listClusterSlots(PoolTable pools) {
+        if (spansShards(pools)) {
+            return command.getKeys().stream()
+                    .mapToInt(pools::computeClusterSlot)
+                    .distinct()
+                    .toArray();
+        }
         PoolTable.Pool pool = pools.getPoolOfShard(shardId);
         int[] slots = command.listSlots();
         for (int index = 0; index < slots.length; index++) {

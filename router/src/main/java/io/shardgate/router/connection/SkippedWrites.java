@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import java.util.stream.Stream;
 import io.shardgate.router.dispatch.CallResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,16 +60,17 @@ final class SkippedWrites {
             return;
         }
         Cause cause = new Cause(error, firstCause);
-command.skipCauses = Stream.concat(command.skipCauses.stream(), Stream.of(cause)).toList();
-causesBySlot.put(slot, cause);
-}
+        command.skipCauses =
+                Stream.concat(command.skipCauses.stream(), Stream.of(cause)).toList();
+        causesBySlot.put(slot, cause);
+    }
 
-/** Calls {@link #addCause} for each slot of {@code command}. */
-void addCauses(PendingCommand command, CallResult error) {
-for (int slot : command.slots) {
-addCause(command, slot, error);
-}
-}
+    /** Calls {@link #addCause} for each slot of {@code command}. */
+    void addCauses(PendingCommand command, CallResult error) {
+        for (int slot : command.slots) {
+            addCause(command, slot, error);
+        }
+    }
 
     boolean isEmpty() {
         return causesBySlot.isEmpty();
@@ -82,19 +83,19 @@ addCause(command, slot, error);
     }
 
     /** Returns the error of a cause on any slot of {@code command}. */
-@Nullable
-CallResult findError(PendingCommand command) {
-CallResult error = null;
-for (int index = 0; index < command.slots.length && error == null; index++) {
-error = findError(command.slots[index], command.index, command.inputStartOffset);
-}
-return error;
-}
+    @Nullable
+    CallResult findError(PendingCommand command) {
+        CallResult error = null;
+        for (int index = 0; index < command.slots.length && error == null; index++) {
+            error = findError(command.slots[index], command.index, command.inputStartOffset);
+        }
+        return error;
+    }
 
-void handleWrittenReply(PendingCommand command) {
-if (!command.skipCauses.isEmpty()) {
-writtenCauses.addAll(command.skipCauses);
-}
+    void handleWrittenReply(PendingCommand command) {
+        if (!command.skipCauses.isEmpty()) {
+            writtenCauses.addAll(command.skipCauses);
+        }
     }
 
     /** Reports that the written replies have reached the socket. The limits describe the input that had arrived by then. */

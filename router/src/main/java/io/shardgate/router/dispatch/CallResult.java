@@ -13,12 +13,12 @@ import io.shardgate.protocol.RespWriter;
  * @param transactionSequence see {@link io.shardgate.core.message.DataMessage.DataReply}
  */
 public record CallResult(Status status, byte[] reply, long sequence, long transactionSequence) {
- /** The {@code transactionSequence} of the result of a transaction on several slots. */
- private static final long OWN_TRANSACTION = Long.MAX_VALUE;
+    /** The {@code transactionSequence} of the result of a transaction on several slots. */
+    private static final long OWN_TRANSACTION = Long.MAX_VALUE;
 
- public CallResult(Status status, byte[] reply, long sequence) {
-  this(status, reply, sequence, 0);
- }
+    public CallResult(Status status, byte[] reply, long sequence) {
+        this(status, reply, sequence, 0);
+    }
 
     public enum Status {
         /** The command ran after the request reached this router. */
@@ -47,13 +47,12 @@ public record CallResult(Status status, byte[] reply, long sequence, long transa
     public static final CallResult BEHIND_UNRESOLVED_WRITE = createError(
             Status.CLUSTERDOWN, "not executed, because the outcome of an earlier write on its slot is unknown");
 
-    public static final CallResult REPLY_TOO_LARGE =
-            createCommandError(Limits.REPLY_TOO_LARGE_ERROR);
+    public static final CallResult REPLY_TOO_LARGE = createCommandError(Limits.REPLY_TOO_LARGE_ERROR);
 
-/** Returns an error that the command itself causes, and no fault. */
-public static CallResult createCommandError(String errorText) {
- return new CallResult(Status.EXECUTED, RespWriter.encodeError(errorText), NO_SEQUENCE);
-}
+    /** Returns an error that the command itself causes, and no fault. */
+    public static CallResult createCommandError(String errorText) {
+        return new CallResult(Status.EXECUTED, RespWriter.encodeError(errorText), NO_SEQUENCE);
+    }
 
     /** Returns an error whose prefix is the name of {@code status}. */
     public static CallResult createError(Status status, String description) {
@@ -76,20 +75,22 @@ public static CallResult createCommandError(String errorText) {
         return Math.max(sequence, tokenSequence);
     }
 
-/**
+    /**
      * Returns whether the session must drop its entries of all other shards. The reply may be its first sight of a transaction, whose other
      * parts those entries may precede.
      */
-public boolean dropsOtherEntries(long tokenSequence) {
- return sequence != NO_SEQUENCE && (transactionSequence == OWN_TRANSACTION || (transactionSequence > 0 && tokenSequence < Math.min(sequence, transactionSequence)));
-}
+    public boolean dropsOtherEntries(long tokenSequence) {
+        return sequence != NO_SEQUENCE
+                && (transactionSequence == OWN_TRANSACTION
+                        || (transactionSequence > 0 && tokenSequence < Math.min(sequence, transactionSequence)));
+    }
 
-public CallResult withReply(byte[] newReply) {
- return new CallResult(status, newReply, sequence, transactionSequence);
-}
+    public CallResult withReply(byte[] newReply) {
+        return new CallResult(status, newReply, sequence, transactionSequence);
+    }
 
-/** Returns this result of a home as that of its whole transaction. */
-public CallResult asTransactionResult() {
- return new CallResult(status, reply, sequence, OWN_TRANSACTION);
-}
+    /** Returns this result of a home as that of its whole transaction. */
+    public CallResult asTransactionResult() {
+        return new CallResult(status, reply, sequence, OWN_TRANSACTION);
+    }
 }

@@ -181,11 +181,11 @@ public final class RequestDispatcher {
                 ? 0
                 : isWrite ? group.requestCount - (request.isInSparseFlow ? group.readCount : 0) : group.readCount;
         if (request.isReserved) {
-// Admitted transactions bound these requests.
-limit = RequestTable.MAX_CAPACITY;
-groupRequestCount = 0;
-}
-if (requests.getSize() >= limit || groupRequestCount >= limit / GROUP_LIMIT_DIVISOR) {
+            // Admitted transactions bound these requests.
+            limit = RequestTable.MAX_CAPACITY;
+            groupRequestCount = 0;
+        }
+        if (requests.getSize() >= limit || groupRequestCount >= limit / GROUP_LIMIT_DIVISOR) {
             return false;
         } else if (groupRequestCount >= MAX_PIPELINED_GROUP_REQUEST_COUNT
                 && !request.isInSparseFlow
@@ -472,7 +472,8 @@ if (requests.getSize() >= limit || groupRequestCount >= limit / GROUP_LIMIT_DIVI
 
     private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {
         boolean isVote = request.isWrite && !request.hasEffect && result.status() == Status.EXECUTED;
-if (request.shardRequest.origin() != null && !isVote) { metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
+        if (request.shardRequest.origin() != null && !isVote) {
+            metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);

@@ -18,8 +18,10 @@ public record RequestOrigin(
         OptionalLong watchStartNanos,
         @Nullable SlotFence slotFence,
         RequestCredit credit) {
-/** Returns the origin of a request that only prepares the write of this one. */
-public RequestOrigin withoutPlainWrite() {
- return isPlainWrite ? new RequestOrigin(stallObserver, false, inputOffset, watchStartNanos, slotFence, credit) : this;
-}
+    /** Returns the origin of a request that only prepares the write of this one. */
+    public RequestOrigin withoutPlainWrite() {
+        return isPlainWrite
+                ? new RequestOrigin(stallObserver, false, inputOffset, watchStartNanos, slotFence, credit)
+                : this;
+    }
 }

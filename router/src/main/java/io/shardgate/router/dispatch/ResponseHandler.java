@@ -83,7 +83,10 @@ public final class ResponseHandler {
         request.stopWaiting();
         deferredRequests.pendingWrites.releaseWrites(node, nowNanos);
         if (request.reservation.reserveReply(reply.reply().length)) {
-            dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence(), reply.transactionSequence()), nowNanos);
+            dispatcher.completeRequest(
+                    request,
+                    new CallResult(status, reply.reply(), reply.sequence(), reply.transactionSequence()),
+                    nowNanos);
         } else {
             request.isOutcomeUnknown |= request.hasEffect;
             dispatcher.handleMissingCredit(request, nowNanos);

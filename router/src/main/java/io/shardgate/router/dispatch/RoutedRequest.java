@@ -1,6 +1,5 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.protocol.command.CommitCommands;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.DataMessage;
@@ -10,6 +9,7 @@ import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
@@ -49,12 +49,11 @@ final class RoutedRequest {
     final long startNanos;
     final boolean isWrite;
 
-/** False for a read, and for a prepare command, whose intent takes effect only through a later request. */
-final boolean hasEffect;
+    /** False for a read, and for a prepare command, whose intent takes effect only through a later request. */
+    final boolean hasEffect;
 
-/** Whether the request releases the locks of a transaction. The requests that wait for those must not be able to block it. */
-final boolean isReserved;
-
+    /** Whether the request releases the locks of a transaction. The requests that wait for those must not be able to block it. */
+    final boolean isReserved;
 
     /** Whether the request waits through overload and faults, instead of ending in {@code TRYAGAIN}. */
     final boolean isOrdered;
@@ -152,9 +151,9 @@ final boolean isReserved;
         this.priorityNanos = startNanos;
         this.callback = callback;
         this.isWrite = requestId != null;
-CommandType type = shardRequest.command().type();
-this.hasEffect = isWrite && type != CommandType.TXNPREPARE;
-this.isReserved = hasEffect && CommitCommands.isCommitCommand(type);
+        CommandType type = shardRequest.command().type();
+        this.hasEffect = isWrite && type != CommandType.TXNPREPARE;
+        this.isReserved = hasEffect && CommitCommands.isCommitCommand(type);
         this.isOrdered = shardRequest.isOrdered();
         this.hasOwnRequestId = shardRequest.requestId() == null;
         this.deadlineNanos = shardRequest.deadlineNanos();
@@ -303,9 +302,9 @@ this.isReserved = hasEffect && CommitCommands.isCommitCommand(type);
 
     /** Returns whether this write must wait until {@code primary} has answered others. */
     boolean exceedsWriteLimit(Node primary) {
-if (isReserved) {
-return false;
-}
+        if (isReserved) {
+            return false;
+        }
         return primary.isAtWriteLimit(isInSparseFlow)
                 || (getBulkWriteBytes() > 0 && primary.bulkWriteBytes >= Node.MAX_BULK_WRITE_BYTES);
     }

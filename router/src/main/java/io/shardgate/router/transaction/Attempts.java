@@ -1,22 +1,25 @@
 package io.shardgate.router.transaction;
 
+import java.util.OptionalLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.CommitCommands.Attempt;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.dispatch.CallResult;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import io.shardgate.protocol.Limits;
-import io.shardgate.protocol.RespWriter;
-import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.dispatch.RequestOrigin;
+import io.shardgate.router.dispatch.ShardRequest;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.shardgate.protocol.command.CommitCommands;
-import java.util.function.Consumer;
-import io.shardgate.protocol.RequestIds;
-import io.shardgate.core.runtime.Environment;
 import java.util.List;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.shardgate.protocol.command.CommitCommands.Attempt;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Creates and prepares the attempts of one transaction. Invariant: all attempts have one priority, so the transaction eventually is the
  * oldest and wins every conflict.
@@ -33,7 +36,10 @@ final class Attempts {
      * @param votes for each prepared part, its reply and its prepare sequence
      * @param failure the result of a part that has not voted. The router has then released all locks
      */
-    record Votes(Attempt attempt, List<CallResult> votes, @Nullable CallResult failure) {}
+    record Votes(
+            Attempt attempt,
+            List<CallResult> votes,
+            @Nullable CallResult failure) {}
 
     final TransactionContext context;
     final TransactionResolver resolver;
@@ -41,11 +47,15 @@ final class Attempts {
     final TransactionPlan plan;
     private final long startNanos;
     private final long priority;
-    private long attemptStartNanos;
+    
+/** When the current attempt got its first vote. */
+private OptionalLong firstVoteNanos = OptionalLong.empty();
+
+
     private long minTimeMillis;
     private int timeoutMillis = MIN_TIMEOUT_MILLIS;
     private int retryCount;
-private long retainedBytes;
+    private long retainedBytes;
 
     Attempts(TransactionContext context, TransactionResolver resolver, ShardRequest request, TransactionPlan plan) {
         this.context = context;
@@ -54,11 +64,13 @@ private long retainedBytes;
         this.plan = plan;
         Environment environment = context.environment();
         startNanos = environment.getNanoTime();
-        attemptStartNanos = startNanos;
+        
         // The time of the request ID keeps the priority over the retries of a client.
         long nowMillis = environment.getWallClockMillis();
         byte[] requestId = request.requestId();
-        long beginMillis = requestId == null ? nowMillis : Math.min(nowMillis, RequestIds.findTimeMillis(requestId).orElse(nowMillis));
+        long beginMillis = requestId == null
+                ? nowMillis
+                : Math.min(nowMillis, RequestIds.findTimeMillis(requestId).orElse(nowMillis));
         priority = beginMillis << PRIORITY_RANDOM_BITS | environment.getRandom().nextInt(1 << PRIORITY_RANDOM_BITS);
     }
 
@@ -69,9 +81,11 @@ private long retainedBytes;
     /** Starts an attempt, and prepares the parts from {@code firstPartIndex} on in parallel. */
     void prepareParts(int firstPartIndex, Consumer<Votes> callback) {
         Environment environment = context.environment();
-        attemptStartNanos = environment.getNanoTime();
-        byte[] attemptId = RequestIds.generateUuidV7(Math.max(environment.getWallClockMillis(), minTimeMillis), environment.getRandom());
-        new VoteCollector(new Attempt(attemptId, plan.getKey(0), priority, timeoutMillis), firstPartIndex, callback).sendPrepares();
+        firstVoteNanos = OptionalLong.empty();
+        byte[] attemptId = RequestIds.generateUuidV7(
+                Math.max(environment.getWallClockMillis(), minTimeMillis), environment.getRandom());
+        new VoteCollector(new Attempt(attemptId, plan.getKey(0), priority, timeoutMillis), firstPartIndex, callback)
+                .sendPrepares();
     }
 
     /** Runs {@code nextAttempt} after a random delay. {@code reply} has ended the last attempt. */
@@ -80,11 +94,14 @@ private long retainedBytes;
         if (CommitCommands.isRetryError(reply)) {
             minTimeMillis = Math.max(minTimeMillis, CommitCommands.getMinTimeMillis(reply));
         }
-        // With a fixed timeout, a transaction between distant or slow groups would be reported and aborted in each attempt.
-        long attemptMillis = NANOSECONDS.toMillis(environment.getNanoTime() - attemptStartNanos);
-        timeoutMillis = Math.clamp(2 * attemptMillis, timeoutMillis, Math.min(4 * timeoutMillis, MAX_TIMEOUT_MILLIS));
+        // With a fixed timeout, a transaction between distant or slow groups would be reported and aborted in each
+        // attempt.
+        long nowNanos = environment.getNanoTime();
+long lockMillis = NANOSECONDS.toMillis(nowNanos - firstVoteNanos.orElse(nowNanos));
+        // The router cannot measure the transit time of a vote, so each retry also adds a quarter.
+timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, Math.clamp(2 * lockMillis, timeoutMillis + timeoutMillis / 4, 4 * timeoutMillis));
         releaseResults();
-context.metrics().retryCounter().accept(1);
+        context.metrics().retryCounter().accept(1);
         long maxDelayNanos = MILLISECONDS.toNanos(1) << Math.min(retryCount++, MAX_BACKOFF_SHIFT);
         environment.scheduleTask(environment.getRandom().nextLong(maxDelayNanos), () -> {
             recordWait();
@@ -105,8 +122,8 @@ context.metrics().retryCounter().accept(1);
     CallResult retainResult(CallResult result) {
         int byteCount = result.reply().length;
         if (byteCount > Limits.MAX_TXN_PART_REPLY_BYTES) {
-            return result.withReply(RespWriter.encodeError(
-                    Limits.formatSizeError("one slot's reply in a transaction", byteCount, Limits.MAX_TXN_PART_REPLY_BYTES)));
+            return result.withReply(RespWriter.encodeError(Limits.formatSizeError(
+                    "one slot's reply in a transaction", byteCount, Limits.MAX_TXN_PART_REPLY_BYTES)));
         }
         addRetainedBytes(byteCount);
         return result;
@@ -142,7 +159,8 @@ context.metrics().retryCounter().accept(1);
         void sendPrepares() {
             for (int index = 0; index < votes.length; index++) {
                 int voteIndex = index;
-                DataCommand prepare = CommitCommands.createPrepare(attempt, plan.parts().get(firstPartIndex + index), votes.length > 1);
+                DataCommand prepare = CommitCommands.createPrepare(
+                        attempt, plan.parts().get(firstPartIndex + index), votes.length > 1);
                 context.submitPart(request, prepare, result -> addResult(voteIndex, result));
             }
         }
@@ -153,7 +171,9 @@ context.metrics().retryCounter().accept(1);
                 lockedKeys.add(plan.getKey(firstPartIndex + voteIndex));
             }
             if (!result.isError()) {
-                votes[voteIndex] = retainResult(result.withReply(RespValues.splitArray(result.reply()).getFirst()));
+                firstVoteNanos = OptionalLong.of(firstVoteNanos.orElse(context.environment().getNanoTime()));
+votes[voteIndex] = retainResult(
+                        result.withReply(RespValues.splitArray(result.reply()).getFirst()));
             } else if (failure == null || CommitCommands.isRetryError(failure.reply())) {
                 failure = result;
             }

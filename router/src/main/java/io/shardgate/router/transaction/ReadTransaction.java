@@ -1,16 +1,18 @@
 package io.shardgate.router.transaction;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+
 import io.shardgate.protocol.RespValues;
-import java.util.Arrays;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.router.dispatch.CallResult;
-import java.util.function.IntFunction;
-import java.util.List;
 import io.shardgate.protocol.command.InternalCommands;
-import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import io.shardgate.protocol.command.TransactionReplies;
+import io.shardgate.router.dispatch.CallResult;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
 /**
  * Reads several slots. Invariant: there is an instant during the request at which all keys had the returned values.
  *
@@ -53,7 +55,9 @@ final class ReadTransaction {
 
     private DataCommand createValidation(int partIndex, long sequence) {
         return InternalCommands.createExec(
-                plan.parts().get(partIndex).getKeys().stream().map(key -> new InternalCommands.Watch(key, sequence)).toList(),
+                plan.parts().get(partIndex).getKeys().stream()
+                        .map(key -> new InternalCommands.Watch(key, sequence))
+                        .toList(),
                 List.of());
     }
 
@@ -61,7 +65,10 @@ final class ReadTransaction {
     private void readParts(IntFunction<DataCommand> commands, Consumer<List<CallResult>> resultHandler) {
         PartResults.collectResults(
                 plan.parts().size(),
-                (receiver, partIndex) -> attempts.context.submitPart(attempts.request, commands.apply(partIndex), result -> receiver.accept(attempts.retainResult(result))),
+                (receiver, partIndex) -> attempts.context.submitPart(
+                        attempts.request,
+                        commands.apply(partIndex),
+                        result -> receiver.accept(attempts.retainResult(result))),
                 results -> results.stream()
                         .filter(result -> result.sequence() == NO_SEQUENCE)
                         .findFirst()
@@ -83,7 +90,8 @@ final class ReadTransaction {
     private void releaseLocks(Attempts.Votes outcome) {
         PartResults.collectResults(
                 plan.parts().size(),
-                (receiver, partIndex) -> attempts.resolver.dropIntent(plan.getKey(partIndex), outcome.attempt().attemptId(), receiver),
+                (receiver, partIndex) -> attempts.resolver.dropIntent(
+                        plan.getKey(partIndex), outcome.attempt().attemptId(), receiver),
                 releases -> {
                     if (releases.stream().allMatch(result -> PartResults.hasInteger(result, CommitCommands.RESOLVED))) {
                         completeTransaction(outcome.votes(), releases.getFirst().sequence());
@@ -99,7 +107,7 @@ final class ReadTransaction {
 
     private void completeTransaction(List<CallResult> results, long homeSequence) {
         List<byte[]> replies = results.stream().map(CallResult::reply).toList();
-        
+
         byte[] reply = TransactionReplies.mergeReplies(plan.partIndexes(), replies);
         callback.accept(new CallResult(CallResult.Status.EXECUTED, reply, homeSequence).asTransactionResult());
     }

@@ -1,19 +1,21 @@
 package io.shardgate.router.transaction;
 
-import io.shardgate.router.routing.RoutingTable;
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
-import java.util.function.ObjIntConsumer;
-import io.shardgate.protocol.command.CommitCommands;
+
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.dispatch.CallResult;
-import io.shardgate.protocol.command.CommandType;
-import io.shardgate.protocol.admission.AdmissionLimits;
-import java.util.function.BiConsumer;
-import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.dispatch.RequestOrigin;
-import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.routing.RoutingTable;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
 /**
  * What the transactions of one router share.
  *

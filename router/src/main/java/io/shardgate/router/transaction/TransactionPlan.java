@@ -1,23 +1,25 @@
 package io.shardgate.router.transaction;
 
-import io.shardgate.protocol.command.UnknownPoolException;
-import io.shardgate.protocol.Limits;
 import static java.util.Objects.requireNonNull;
-import java.util.HashSet;
+
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandException;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.shardgate.protocol.command.CommitCommands;
-import java.util.Map;
-import io.shardgate.protocol.command.DataCommand;
-import java.util.HashMap;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
-import java.util.List;
-import java.nio.ByteBuffer;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.command.UnknownPoolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The steps of a {@code TXN}, divided by pool and slot. No step uses another key's result, so the parts execute independently.
  *
@@ -30,11 +32,11 @@ public record TransactionPlan(DataCommand command, List<DataCommand> parts, byte
         if (command.type() != CommandType.TXN || (command.slot() != DataCommand.MULTIPLE_SLOTS && !pools.hasPools())) {
             return false;
         }
-long poolBits = 0;
-for (byte[] key : pools.hasPools() ? command.getKeys() : List.<byte[]>of()) {
-poolBits |= 1L << pools.getPoolOfKey(key).index();
-}
-return command.slot() == DataCommand.MULTIPLE_SLOTS || Long.bitCount(poolBits) > 1;
+        long poolBits = 0;
+        for (byte[] key : pools.hasPools() ? command.getKeys() : List.<byte[]>of()) {
+            poolBits |= 1L << pools.getPoolOfKey(key).index();
+        }
+        return command.slot() == DataCommand.MULTIPLE_SLOTS || Long.bitCount(poolBits) > 1;
     }
 
     /** Throws CommandException if {@code command} exceeds a limit of transactions on several slots. */
@@ -50,7 +52,8 @@ return command.slot() == DataCommand.MULTIPLE_SLOTS || Long.bitCount(poolBits) >
             int partIndex = partIndexesBySlot.computeIfAbsent(
                     pools.getPoolOfCommand(step).getClusterSlot(step.slot()), _ -> stepsByPart.size());
             if (partIndex == Limits.MAX_TXN_SLOTS) {
-                throw new CommandException("TOOLARGE transaction exceeds the limit of " + Limits.MAX_TXN_SLOTS + " slots");
+                throw new CommandException(
+                        "TOOLARGE transaction exceeds the limit of " + Limits.MAX_TXN_SLOTS + " slots");
             } else if (partIndex == stepsByPart.size()) {
                 stepsByPart.add(new ArrayList<>());
             }
@@ -62,7 +65,8 @@ return command.slot() == DataCommand.MULTIPLE_SLOTS || Long.bitCount(poolBits) >
         TransactionPlan plan = new TransactionPlan(command, parts, partIndexes);
         parts.forEach(TransactionPlan::checkPartSize);
         if (command.isWrite()) {
-            plan.checkParticipantSteps(requestId != null && RequestIds.findTimeMillis(requestId).isEmpty());
+            plan.checkParticipantSteps(
+                    requestId != null && RequestIds.findTimeMillis(requestId).isEmpty());
         }
         return plan;
     }
@@ -77,7 +81,8 @@ return command.slot() == DataCommand.MULTIPLE_SLOTS || Long.bitCount(poolBits) >
             byteCount += argument.length;
         }
         if (byteCount > Limits.MAX_TXN_PART_BYTES) {
-            throw new CommandException(Limits.formatSizeError("one slot's part of a transaction", byteCount, Limits.MAX_TXN_PART_BYTES));
+            throw new CommandException(
+                    Limits.formatSizeError("one slot's part of a transaction", byteCount, Limits.MAX_TXN_PART_BYTES));
         }
     }
 
@@ -94,8 +99,9 @@ return command.slot() == DataCommand.MULTIPLE_SLOTS || Long.bitCount(poolBits) >
                 throw new CommandException("ERR TXN step " + stepIndex
                         + ": the new version of a key is known only in the slot of the transaction's first key");
             } else if (isReplyPermanent && step.mayReturnValues()) {
-                throw new CommandException("ERR TXN step " + stepIndex
-                        + ": with a permanent request ID, only the slot of the first key may return values; use a guard or a UUIDv7");
+                throw new CommandException(
+                        "ERR TXN step " + stepIndex
+                                + ": with a permanent request ID, only the slot of the first key may return values; use a guard or a UUIDv7");
             } else if (step.isWrite()) {
                 step.getKeys().forEach(key -> writtenKeys.add(ByteBuffer.wrap(key)));
             }

@@ -1,37 +1,40 @@
 package io.shardgate.router.transaction;
 
-import java.util.TreeMap;
-import io.shardgate.protocol.RespValues;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.shardgate.router.dispatch.CallResult;
-import java.util.Collections;
-import io.shardgate.core.topology.UnresolvedTransaction;
-import io.shardgate.core.runtime.CoalescedTask;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import io.shardgate.protocol.command.CommitCommands;
-import io.shardgate.protocol.command.UnknownPoolException;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
-import io.shardgate.protocol.command.Arguments;
-import io.shardgate.protocol.RequestIds;
-import java.util.List;
-import io.shardgate.protocol.command.CommitDecision;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.core.topology.UnresolvedTransaction;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.UnknownPoolException;
+import io.shardgate.router.dispatch.CallResult;
 import java.nio.ByteBuffer;
-import org.slf4j.LoggerFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Finishes attempts, of this router or of any other. Invariant: a decision is deleted only after every participant has acknowledged its
  * resolution. No step is repeated here, because the nodes report whatever remains.
  */
 final class TransactionResolver {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionResolver.class);
-    private static final long FORGET_DELAY_NANOS = MILLISECONDS.toNanos(UnresolvedTransaction.DECISION_TIMEOUT_MILLIS / 3);
+    private static final long FORGET_DELAY_NANOS =
+            MILLISECONDS.toNanos(UnresolvedTransaction.DECISION_TIMEOUT_MILLIS / 3);
     private static final int MAX_FORGET_ARGUMENT_COUNT = 128;
     private static final int MAX_RESOLVING_COUNT = 1_024;
 
@@ -47,7 +50,9 @@ final class TransactionResolver {
 
     TransactionResolver(TransactionContext context) {
         this.context = context;
-        forgetTask = new CoalescedTask(context.environment(), () -> List.copyOf(forgetArgumentsByShardId.keySet()).forEach(this::sendForget));
+        forgetTask = new CoalescedTask(
+                context.environment(),
+                () -> List.copyOf(forgetArgumentsByShardId.keySet()).forEach(this::sendForget));
     }
 
     /** The attempt must be unable to commit. */
@@ -60,9 +65,14 @@ final class TransactionResolver {
         PartResults.collectResults(
                 participants.size(),
                 (receiver, index) -> context.submitInternal(
-                        CommitCommands.createResolve(participants.get(index).key(), attemptId, participants.get(index).prepareSequence()), receiver),
+                        CommitCommands.createResolve(
+                                participants.get(index).key(),
+                                attemptId,
+                                participants.get(index).prepareSequence()),
+                        receiver),
                 results -> {
-                    if (results.stream().noneMatch(CallResult::isError) && !reportIfIncomplete(attemptId, decision, results)) {
+                    if (results.stream().noneMatch(CallResult::isError)
+                            && !reportIfIncomplete(attemptId, decision, results)) {
                         scheduleForget(decision.homeKey(), attemptId);
                     }
                     callback.run();
@@ -74,7 +84,10 @@ final class TransactionResolver {
         byte[] attemptId = report.attemptId();
         byte[] key = report.participantKeys().getFirst();
         List<ByteBuffer> reportId = List.of(ByteBuffer.wrap(attemptId), ByteBuffer.wrap(key));
-        if (resolvingReports.size() >= MAX_RESOLVING_COUNT || !canRoute(key) || !canRoute(report.homeKey()) || !resolvingReports.add(reportId)) {
+        if (resolvingReports.size() >= MAX_RESOLVING_COUNT
+                || !canRoute(key)
+                || !canRoute(report.homeKey())
+                || !resolvingReports.add(reportId)) {
             return;
         }
         context.metrics().queryCounter().accept(1);
@@ -85,7 +98,8 @@ final class TransactionResolver {
                 return;
             }
             CommitDecision decision = result.isError() ? null : CommitDecision.decodeValue(result.reply());
-            if (decision != null && decision.participants().stream().allMatch(participant -> canRoute(participant.key()))) {
+            if (decision != null
+                    && decision.participants().stream().allMatch(participant -> canRoute(participant.key()))) {
                 applyDecision(attemptId, decision, completion);
             } else {
                 completion.run();
@@ -113,11 +127,14 @@ final class TransactionResolver {
                         "The transaction of attemptId={} has committed on homeKey={}, but a forced recovery may have lost its part on key={}",
                         new String(attemptId, US_ASCII),
                         Arguments.quoteArgument(decision.homeKey()),
-                        Arguments.quoteArgument(decision.participants().get(index).key()));
+                        Arguments.quoteArgument(
+                                decision.participants().get(index).key()));
             }
         }
         return isIncomplete
-                && context.environment().getWallClockMillis() - RequestIds.findTimeMillis(attemptId).orElse(0) < INCOMPLETE_RETENTION_MILLIS;
+                && context.environment().getWallClockMillis()
+                                - RequestIds.findTimeMillis(attemptId).orElse(0)
+                        < INCOMPLETE_RETENTION_MILLIS;
     }
 
     private void scheduleForget(byte[] homeKey, byte[] attemptId) {
@@ -132,6 +149,7 @@ final class TransactionResolver {
     }
 
     private void sendForget(int shardId) {
-        context.submitInternal(CommitCommands.createForget(requireNonNull(forgetArgumentsByShardId.remove(shardId))), _ -> {});
+        context.submitInternal(
+                CommitCommands.createForget(requireNonNull(forgetArgumentsByShardId.remove(shardId))), _ -> {});
     }
 }

@@ -1,14 +1,15 @@
 package io.shardgate.router.transaction;
 
-import io.shardgate.router.routing.RoutingTable;
-import io.shardgate.protocol.command.CommandException;
-import java.util.function.ObjIntConsumer;
 import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.command.CommandException;
 import io.shardgate.router.dispatch.CallResult;
-import java.util.function.BiConsumer;
 import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.routing.RoutingTable;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
 /** Runs a router's transactions on several slots. All of their durable state is in shards, so any router can finish them. */
 public final class Transactions {
     private final TransactionContext context;
@@ -20,7 +21,12 @@ public final class Transactions {
             RoutingTable routes,
             BiConsumer<ShardRequest, Consumer<CallResult>> submitter,
             ObjIntConsumer<CallResult> resultListener) {
-        context = new TransactionContext(environment, routes, submitter, resultListener, TransactionMetrics.createMetrics(environment.getMetrics()));
+        context = new TransactionContext(
+                environment,
+                routes,
+                submitter,
+                resultListener,
+                TransactionMetrics.createMetrics(environment.getMetrics()));
         resolver = new TransactionResolver(context);
     }
 
@@ -28,17 +34,18 @@ public final class Transactions {
     public void submitTransaction(ShardRequest request, Consumer<CallResult> callback) {
         TransactionPlan plan;
         try {
-            plan = TransactionPlan.createPlan(request.command(), context.routes().getPools(), request.requestId());
+            plan = TransactionPlan.createPlan(
+                    request.command(), context.routes().getPools(), request.requestId());
         } catch (CommandException error) {
             callback.accept(CallResult.createCommandError(error.getMessage()));
             return;
         }
         Attempts attempts = new Attempts(context, resolver, request, plan);
         Consumer<CallResult> completion = result -> {
- attempts.releaseResults();
- callback.accept(result);
-};
-if (request.command().isWrite()) {
+            attempts.releaseResults();
+            callback.accept(result);
+        };
+        if (request.command().isWrite()) {
             context.metrics().writeCounter().accept(1);
             new WriteTransaction(attempts, completion).startAttempt();
         } else {

@@ -1,18 +1,20 @@
 package io.shardgate.router.transaction;
 
-import io.shardgate.protocol.RespValues;
-import java.util.ArrayList;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.Arrays;
-import io.shardgate.protocol.command.CommitCommands;
-import io.shardgate.router.dispatch.CallResult;
-import java.util.List;
-import io.shardgate.protocol.command.CommitDecision;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
-import java.util.function.Consumer;
-import io.shardgate.router.dispatch.CallResult.Status;
-import io.shardgate.protocol.command.CommitDecision.Participant;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitCommands.Attempt;
+import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.CommitDecision.Participant;
+import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.CallResult.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Drives the two-phase commit of one transaction. Invariants: only the home's reply becomes a successful or failed {@code TXN} reply, and
  * the router drops intents only of an attempt that can no longer commit.
@@ -50,12 +52,17 @@ final class WriteTransaction {
 
     /** The retry of a finished transaction gets its stored reply, even if a participant is out of space or down. */
     private void failUnlessDuplicate(Attempt attempt, CallResult failure) {
-        if (attempts.request.requestId() == null || (failure.status() != Status.NOSPACE && failure.status() != Status.CLUSTERDOWN)) {
+        if (attempts.request.requestId() == null
+                || (failure.status() != Status.NOSPACE && failure.status() != Status.CLUSTERDOWN)) {
             callback.accept(failure);
             return;
         }
-        sendDecide(attempt, new CommitDecision(attempt.homeKey(), List.of()), List.of(), result ->
-                callback.accept(CommitCommands.isRetryError(result.reply()) ? failure : result.asTransactionResult()));
+        sendDecide(
+                attempt,
+                new CommitDecision(attempt.homeKey(), List.of()),
+                List.of(),
+                result -> callback.accept(
+                        CommitCommands.isRetryError(result.reply()) ? failure : result.asTransactionResult()));
     }
 
     private void decideAttempt(Attempt attempt, List<CallResult> votes) {
@@ -69,11 +76,13 @@ final class WriteTransaction {
         sendDecide(attempt, decision, replies, result -> handleDecideResult(attempt.attemptId(), decision, result));
     }
 
-    private void sendDecide(Attempt attempt, CommitDecision decision, List<byte[]> votes, Consumer<CallResult> resultHandler) {
+    private void sendDecide(
+            Attempt attempt, CommitDecision decision, List<byte[]> votes, Consumer<CallResult> resultHandler) {
         attempts.recordWait();
         attempts.context.submitPart(
                 attempts.request,
-                CommitCommands.createDecide(attempt, plan.command(), plan.parts().getFirst(), plan.partIndexes(), decision, votes),
+                CommitCommands.createDecide(
+                        attempt, plan.command(), plan.parts().getFirst(), plan.partIndexes(), decision, votes),
                 resultHandler);
     }
 
@@ -84,7 +93,8 @@ final class WriteTransaction {
             reply = Arrays.copyOfRange(reply, COMMIT_PREFIX.length, reply.length);
         } else if (result.status() != Status.TIMEOUT && result.status() != Status.INDETERMINATE) {
             // After an unknown outcome, the participants report their intents instead.
-            decision.participants().forEach(participant -> attempts.resolver.dropIntent(participant.key(), attemptId, _ -> {}));
+            decision.participants()
+                    .forEach(participant -> attempts.resolver.dropIntent(participant.key(), attemptId, _ -> {}));
         }
         if (CommitCommands.isRetryError(reply)) {
             attempts.scheduleRetry(reply, this::startAttempt);

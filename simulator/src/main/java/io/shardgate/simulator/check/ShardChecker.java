@@ -1,8 +1,5 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.protocol.command.CommandTable;
-import io.shardgate.protocol.command.CommitCommands;
-import io.shardgate.protocol.command.CommandType;
 import static io.shardgate.simulator.runtime.ValueFormatter.formatValue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -11,6 +8,9 @@ import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Envelope;
@@ -125,12 +125,14 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     }
 
     /** Of the commands of two-phase commit, only a decision uses its request ID. The others are idempotent by their attempt ID. */
-private static boolean usesRequestId(DataRequest request, DataReply reply) {
-CommandType type = CommandTable.findType(request.arguments()[0]);
-return type == CommandType.TXNDECIDE ? !CommitCommands.isRetryError(reply.reply()) : type == null || !CommitCommands.isCommitCommand(type);
-}
+    private static boolean usesRequestId(DataRequest request, DataReply reply) {
+        CommandType type = CommandTable.findType(request.arguments()[0]);
+        return type == CommandType.TXNDECIDE
+                ? !CommitCommands.isRetryError(reply.reply())
+                : type == null || !CommitCommands.isCommitCommand(type);
+    }
 
-private static void checkRead(StorageHost host, Call call, DataReply reply) {
+    private static void checkRead(StorageHost host, Call call, DataReply reply) {
         DataRequest request = call.request();
         boolean isFresh = request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE;
         // The hint is 0 if the shard left the node while a worker thread ran the read.
@@ -147,7 +149,9 @@ private static void checkRead(StorageHost host, Call call, DataReply reply) {
 
     private static void checkWrite(
             StorageHost host, ShardHistory history, String requestId, DataRequest request, DataReply reply) {
-        Long firstSequence = usesRequestId(request, reply) ? history.sequencesByRequestId.putIfAbsent(requestId, reply.sequence()) : null;
+        Long firstSequence = usesRequestId(request, reply)
+                ? history.sequencesByRequestId.putIfAbsent(requestId, reply.sequence())
+                : null;
         if (firstSequence != null && firstSequence != reply.sequence()) {
             throw createViolation("AtMostOnceWrite", host + " had sequence=" + firstSequence + " and", request, reply);
         }

@@ -1,9 +1,9 @@
 package io.shardgate.simulator.disk;
 
-import io.shardgate.core.row.RecordReader;
 import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.CheckpointName;
+import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.log.ShardWrite;
 import java.io.IOException;
@@ -17,17 +17,17 @@ public final class ArchiveReplay {
 
     /** Returns the digest of the rows at the checkpoint and after each write, by sequence. */
     public static NavigableMap<Long, Long> computeDigests(ChainReader reader) throws IOException {
-return replayChain(reader, new Rows());
-}
+        return replayChain(reader, new Rows());
+    }
 
-/** Returns the rows at the end of the chain. */
-public static RecordReader restoreRows(ChainReader reader) throws IOException {
-Rows rows = new Rows();
-replayChain(reader, rows);
-return RecordReader.wrapRows(rows);
-}
+    /** Returns the rows at the end of the chain. */
+    public static RecordReader restoreRows(ChainReader reader) throws IOException {
+        Rows rows = new Rows();
+        replayChain(reader, rows);
+        return RecordReader.wrapRows(rows);
+    }
 
-private static NavigableMap<Long, Long> replayChain(ChainReader reader, Rows rows) throws IOException {
+    private static NavigableMap<Long, Long> replayChain(ChainReader reader, Rows rows) throws IOException {
         CheckpointName checkpoint = reader.getCheckpointName();
         int partCount = reader.archive().readIndex(checkpoint).firstKeys().size();
         for (int partIndex = 0; partIndex < partCount; partIndex++) {

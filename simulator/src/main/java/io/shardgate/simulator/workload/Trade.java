@@ -2,9 +2,10 @@ package io.shardgate.simulator.workload;
 
 import io.shardgate.simulator.cluster.Reply;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A payment from one trader to others. It also counts itself in each of their wallets, so a wallet names the trades that it reflects. It
  * creates a gift key for the first payee, and may delete one of the payer's.
@@ -25,7 +26,8 @@ final class Trade {
     /** The attempts that have not been refused. */
     int openAttemptCount;
 
-    @Nullable Reply firstReply;
+    @Nullable
+    Reply firstReply;
 
     Trade(int number, Player payer, List<Player> payees, int amount, @Nullable Trade deletedGift, String requestId) {
         this.number = number;
@@ -59,7 +61,8 @@ final class Trade {
     /** The payer, with the only guard, is the home of every other trade. */
     List<List<String>> createSteps() {
         List<List<String>> steps = new ArrayList<>();
-        steps.add(List.of("REQUIRE", getWalletKey(payer), GOLD, "GE", Integer.toString(MIN_GOLD - computeGoldChange(payer))));
+        steps.add(List.of(
+                "REQUIRE", getWalletKey(payer), GOLD, "GE", Integer.toString(MIN_GOLD - computeGoldChange(payer))));
         steps.add(number % 2, List.of("SET", getGiftKey(), "gift"));
         for (Player trader : Stream.concat(Stream.of(payer), payees.stream()).toList()) {
             steps.add(List.of("HINCRBY", getWalletKey(trader), GOLD, Integer.toString(computeGoldChange(trader))));

@@ -1,12 +1,13 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.simulator.runtime.InvariantViolation;
-import java.util.Set;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.runtime.InvariantViolation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.BitSet;
+import java.util.Set;
+
 /** All trades of a simulation. It checks that each takes effect at most once, on all of its wallets or on none (P4, P7). */
 final class TradeLedger {
     final List<Trade> trades = new ArrayList<>();
@@ -24,12 +25,15 @@ final class TradeLedger {
             trade.openAttemptCount -= Commands.checkError(reply) == Player.Outcome.NOT_APPLIED ? 1 : 0;
         } else if (!reply.isError()) {
             if (trade.firstReply != null && !trade.firstReply.equals(reply)) {
-                throw new InvariantViolation("SameTradeReply", trade + " got " + trade.firstReply + " and then " + reply);
+                throw new InvariantViolation(
+                        "SameTradeReply", trade + " got " + trade.firstReply + " and then " + reply);
             }
             trade.firstReply = reply;
             if (!trade.hasFailedGuard()) {
                 confirmedTrades.set(trade.number);
-            } else if (!trade.createSteps().get(Integer.parseInt(reply.getElement(1).getText())).contains("REQUIRE")) {
+            } else if (!trade.createSteps()
+                    .get(Integer.parseInt(reply.getElement(1).getText()))
+                    .contains("REQUIRE")) {
                 throw new InvariantViolation("ReplyShape", trade + " got " + reply);
             }
         }
@@ -55,13 +59,16 @@ final class TradeLedger {
     BitSet checkGifts(Player trader, Set<String> keys, BitSet requiredTrades) {
         BitSet seenTrades = new BitSet();
         for (Trade gift : trades) {
-            List<Trade> deletions = trades.stream().filter(trade -> gift.equals(trade.deletedGift)).toList();
+            List<Trade> deletions = trades.stream()
+                    .filter(trade -> gift.equals(trade.deletedGift))
+                    .toList();
             boolean isListed = keys.contains(gift.getGiftKey());
             boolean isStale = isListed
                     ? deletions.stream().anyMatch(trade -> requiredTrades.get(trade.number))
                     : gift.payees.getFirst().equals(trader) && requiredTrades.get(gift.number) && deletions.isEmpty();
             if (isStale) {
-                throw new InvariantViolation("NoReadBeforeSeenTrade", "a scan has isListed=" + isListed + " for the gift of " + gift);
+                throw new InvariantViolation(
+                        "NoReadBeforeSeenTrade", "a scan has isListed=" + isListed + " for the gift of " + gift);
             } else if (isListed) {
                 checkMayBeApplied(gift);
                 seenTrades.set(gift.number);
@@ -88,21 +95,24 @@ final class TradeLedger {
                 Trade trade = trades.get(Integer.parseInt(field.getKey()));
                 checkMayBeApplied(trade);
                 if (!field.getValue().equals("1")) {
-                    throw new InvariantViolation("AtMostOnceTrade", trader + " has count=" + field.getValue() + " of " + trade);
+                    throw new InvariantViolation(
+                            "AtMostOnceTrade", trader + " has count=" + field.getValue() + " of " + trade);
                 }
                 seenTrades.set(trade.number);
                 expectedGold += trade.computeGoldChange(trader);
             }
         }
         if (Long.parseLong(wallet.getOrDefault(Trade.GOLD, "0")) != expectedGold || expectedGold < Trade.MIN_GOLD) {
-            throw new InvariantViolation("GoldConservation", trader + " has " + wallet + ", expectedGold=" + expectedGold);
+            throw new InvariantViolation(
+                    "GoldConservation", trader + " has " + wallet + ", expectedGold=" + expectedGold);
         }
         return seenTrades;
     }
 
     private static void checkMayBeApplied(Trade trade) {
         if (trade.openAttemptCount == 0 || trade.hasFailedGuard()) {
-            throw new InvariantViolation("RefusedTradeNotApplied", trade + " took effect, and has the reply " + trade.firstReply);
+            throw new InvariantViolation(
+                    "RefusedTradeNotApplied", trade + " took effect, and has the reply " + trade.firstReply);
         }
     }
 }

@@ -1,37 +1,39 @@
 package io.shardgate.simulator.workload;
 
-import java.util.BitSet;
-import java.util.Set;
-import io.shardgate.commands.keyspace.KeyLock;
-import java.util.ArrayList;
-import io.shardgate.commands.transaction.TransactionRows;
-import io.shardgate.protocol.command.DataCommand;
-import java.util.Arrays;
-import java.util.List;
-import io.shardgate.simulator.disk.ArchiveReplay;
-import io.shardgate.backup.format.RestorePoint;
-import io.shardgate.commands.transaction.Intent;
-import io.shardgate.backup.format.ClusterArchive;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.shardgate.simulator.runtime.InvariantViolation;
-import java.util.HashSet;
-import io.shardgate.core.row.RecordReader;
-import java.util.stream.Stream;
-import io.shardgate.simulator.cluster.SimulatedCluster;
-import io.shardgate.protocol.command.CommitDecision;
-import java.util.Map;
-import io.shardgate.protocol.command.CommitCommands;
-import java.util.LinkedHashMap;
-import io.shardgate.core.row.RowTables;
+
 import io.shardgate.backup.ChainReader;
-import io.shardgate.protocol.command.CommandType;
-import java.io.IOException;
-import io.shardgate.commands.keyspace.RowKeys;
-import io.shardgate.commands.CommandEngine;
-import io.shardgate.protocol.Slots;
+import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.keyspace.KeyLock;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.transaction.Intent;
+import io.shardgate.commands.transaction.TransactionRows;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.disk.ArchiveReplay;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** Checks that a consistent restore point has each trade on all of its wallets or on none, once its intents are resolved (P7, P8). */
 record TradePointChecker(SimulatedCluster cluster, Players players, TradeLedger ledger) {
     private static final CommandEngine ENGINE = new CommandEngine(1);
@@ -58,7 +60,9 @@ record TradePointChecker(SimulatedCluster cluster, Players players, TradeLedger 
                         rowsByShardId.put(chain.shardId(), ArchiveReplay.restoreRows(new ChainReader(archive, chain)));
                     }
                     Map<Player, RecordReader> rowsByTrader = new LinkedHashMap<>();
-                    players.getAllPlayers().forEach(trader -> rowsByTrader.compute(trader, (_, _) -> rowsByShardId.get(trader.shardId)));
+                    players.getAllPlayers()
+                            .forEach(trader ->
+                                    rowsByTrader.compute(trader, (_, _) -> rowsByShardId.get(trader.shardId)));
                     checkWallets(rowsByTrader);
                 }
             }
@@ -71,13 +75,15 @@ record TradePointChecker(SimulatedCluster cluster, Players players, TradeLedger 
         rowsByTrader.forEach((trader, rows) -> {
             byte[] key = Trade.getWalletKey(trader).getBytes(US_ASCII);
             byte[][] read = {"HGETALL".getBytes(US_ASCII), key};
-            Map<String, String> wallet = Reply.parseReply(ENGINE.executeRead(rows, read, 0).reply()).getFields();
+            Map<String, String> wallet =
+                    Reply.parseReply(ENGINE.executeRead(rows, read, 0).reply()).getFields();
             restoredTrades.or(ledger.checkWallet(trader, wallet));
             Set<String> fields = new HashSet<>(wallet.keySet());
             fields.addAll(listCommittedFields(rows, key, rowsByTrader));
             fieldsByTrader.put(trader, fields);
         });
-        fieldsByTrader.forEach((trader, fields) -> ledger.checkIncluded(trader, fields, restoredTrades, "NoHalfTradeInRestorePoint"));
+        fieldsByTrader.forEach(
+                (trader, fields) -> ledger.checkIncluded(trader, fields, restoredTrades, "NoHalfTradeInRestorePoint"));
     }
 
     /** Returns the fields that an intent with a decision in the point will add to the wallet {@code key}. */
@@ -87,22 +93,29 @@ record TradePointChecker(SimulatedCluster cluster, Players players, TradeLedger 
         if (lock == null) {
             return fields;
         }
-        rows.scanRows(RowTables.createSuccessor(RowTables.createStartKey(RowTables.TRANSACTIONS)), RowTables.createEndKey(RowTables.TRANSACTIONS), (rowKey, row) -> {
-            DataCommand prepare = TransactionRows.isDecision(rowKey) ? null : Intent.decodeRow(row).prepare();
-            if (prepare != null && hasDecision(prepare, lock, rowsByTrader)) {
-                cluster.getContext().coverage().countEvent("backup.point.committedIntent");
-                prepare.steps().stream()
-                        .filter(step -> step.type() == CommandType.HINCRBY && Arrays.equals(step.arguments()[1], key))
-                        .forEach(step -> fields.add(new String(step.arguments()[2], US_ASCII)));
-            }
-            return true;
-        });
+        rows.scanRows(
+                RowTables.createSuccessor(RowTables.createStartKey(RowTables.TRANSACTIONS)),
+                RowTables.createEndKey(RowTables.TRANSACTIONS),
+                (rowKey, row) -> {
+                    DataCommand prepare = TransactionRows.isDecision(rowKey)
+                            ? null
+                            : Intent.decodeRow(row).prepare();
+                    if (prepare != null && hasDecision(prepare, lock, rowsByTrader)) {
+                        cluster.getContext().coverage().countEvent("backup.point.committedIntent");
+                        prepare.steps().stream()
+                                .filter(step ->
+                                        step.type() == CommandType.HINCRBY && Arrays.equals(step.arguments()[1], key))
+                                .forEach(step -> fields.add(new String(step.arguments()[2], US_ASCII)));
+                    }
+                    return true;
+                });
         return fields;
     }
 
     private static boolean hasDecision(DataCommand prepare, KeyLock lock, Map<Player, RecordReader> rowsByTrader) {
         byte[] homeKey = CommitCommands.getHomeKey(prepare);
-        byte[] decisionKey = TransactionRows.createDecisionKey(Slots.computeSlot(homeKey), CommitCommands.getAttemptId(prepare));
+        byte[] decisionKey =
+                TransactionRows.createDecisionKey(Slots.computeSlot(homeKey), CommitCommands.getAttemptId(prepare));
         return rowsByTrader.entrySet().stream()
                 .filter(entry -> new String(homeKey, US_ASCII).startsWith(entry.getKey().hashTag))
                 .flatMap(entry -> Stream.ofNullable(entry.getValue().copyRow(decisionKey)))

@@ -1,25 +1,27 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.simulator.runtime.SeededRandom;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.shardgate.simulator.cluster.Reply;
-import java.util.ArrayList;
+
 import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.SessionToken;
-import java.util.List;
-import io.shardgate.simulator.cluster.RouterHost;
-import java.util.function.Consumer;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.runtime.SeededRandom;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** A token, and the trades that every read with it must reflect on all shards (P7). It runs one request at a time. */
 final class TradeSession {
     final BitSet seenTrades = new BitSet();
     private final SeededRandom random;
-private String token = SessionToken.NEW;
+    private String token = SessionToken.NEW;
 
-TradeSession(SeededRandom random) {
-this.random = random;
-}
+    TradeSession(SeededRandom random) {
+        this.random = random;
+    }
 
     /** {@code requestId} is empty for a read, and {@code shardId} is that of the command's first key. */
     void sendCommand(RouterHost router, int shardId, String requestId, List<String> command, Consumer<Reply> callback) {
@@ -36,20 +38,26 @@ this.random = random;
         });
     }
 
-    private void sendCall(RouterHost router, int shardId, String requestId, List<String> command, Consumer<Reply> callback) {
+    private void sendCall(
+            RouterHost router, int shardId, String requestId, List<String> command, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(US_ASCII));
-        List<String> arguments = new ArrayList<>(List.of("CALL", "1", Long.toString(entries.getSequence(shardId)), "0", requestId));
+        List<String> arguments =
+                new ArrayList<>(List.of("CALL", "1", Long.toString(entries.getSequence(shardId)), "0", requestId));
         arguments.addAll(command);
         RouterConnection connection = new RouterConnection(router);
         Consumer<Reply> finish = reply -> {
             connection.closeConnection();
             callback.accept(reply);
         };
-        connection.sendUnlessFailed(List.of("MULTIPLEX", "POOLS", "TRANSACTIONS"), finish, _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
-            long encodedSequence = Long.parseLong(reply.getElement(1).getText());
-            SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
-            token = (CallSequences.dropsOtherEntries(encodedSequence) ? raised.retainEntry(shardId) : raised).toString();
-            finish.accept(reply.getElement(2));
-        }));
+        connection.sendUnlessFailed(
+                List.of("MULTIPLEX", "POOLS", "TRANSACTIONS"),
+                finish,
+                _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
+                    long encodedSequence = Long.parseLong(reply.getElement(1).getText());
+                    SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
+                    token = (CallSequences.dropsOtherEntries(encodedSequence) ? raised.retainEntry(shardId) : raised)
+                            .toString();
+                    finish.accept(reply.getElement(2));
+                }));
     }
 }

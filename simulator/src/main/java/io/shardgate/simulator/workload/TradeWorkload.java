@@ -1,28 +1,30 @@
 package io.shardgate.simulator.workload;
 
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
-import io.shardgate.simulator.cluster.RouterConnection;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.shardgate.simulator.runtime.SeededRandom;
-import io.shardgate.simulator.runtime.Durations;
-import io.shardgate.protocol.RequestIds;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import io.shardgate.simulator.cluster.SimulatedCluster;
-import java.util.Map;
-import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.row.RowTables;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.simulator.runtime.SimulationContext;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** An open loop of checked trades between the players, and of reads of their wallets and gifts. */
 public final class TradeWorkload {
     private static final int MAX_RUNNING_COUNT = 20;
@@ -71,18 +73,27 @@ public final class TradeWorkload {
 
     /** Every intent and decision must disappear without a client's help. The wallets must then have every confirmed trade, and no half one. */
     public void checkFinalState() {
-        cluster.waitUntilResolved(() -> runningCount == 0 ? Optional.empty() : Optional.of(runningCount + " trades or their reads have no reply"));
-        cluster.waitUntilResolved(() -> cluster.listStorageHosts().stream()
-                .filter(host -> host.equals(cluster.findPrimary(host.getGroupId())))
-                .filter(host -> requireNonNull(host.getDisk()).listRows(RowTables.TRANSACTIONS).stream().anyMatch(row -> row.length > 0))
-                .findFirst()
-                .map(host -> host + " has an unresolved transaction"));
+        cluster.waitUntilResolved(() -> runningCount == 0
+                ? Optional.empty()
+                : Optional.of(runningCount + " trades or their reads have no reply"));
+        cluster.waitUntilResolved(() -> findUnresolvedTransaction(cluster));
         List<Player> traders = List.copyOf(players.getAllPlayers());
         BitSet requiredTrades = ledger.copyConfirmedTrades();
         // A second pass checks each wallet against the trades that the first has found in the others.
-        for (Player trader : Stream.concat(traders.stream(), traders.stream()).toList()) {
+        for (int index = 0; index < 2 * traders.size(); index++) {
+            Player trader = traders.get(index % traders.size());
             requiredTrades.or(ledger.checkView(Map.of(trader, fetchWallet(trader)), requiredTrades));
         }
+    }
+
+    /** Names a primary that stores an intent or a decision. */
+    public static Optional<String> findUnresolvedTransaction(SimulatedCluster cluster) {
+        return cluster.listStorageHosts().stream()
+                .filter(host -> host.equals(cluster.findPrimary(host.getGroupId())))
+                .filter(host -> requireNonNull(host.getDisk()).listRows(RowTables.TRANSACTIONS).stream()
+                        .anyMatch(row -> row.length > 0))
+                .findFirst()
+                .map(host -> host + " has an unresolved transaction");
     }
 
     private Map<String, String> fetchWallet(Player trader) {
@@ -91,17 +102,23 @@ public final class TradeWorkload {
             replies.clear();
             RouterConnection.sendSingleCommand(chooseRouter(), createWalletRead(trader), replies::add);
             context.scheduler().runUntil(() -> !replies.isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-            return Optional.of(replies.getFirst()).filter(Reply::isError).map(reply -> "the wallet of " + trader + " is unreadable: " + reply);
+            return Optional.of(replies.getFirst())
+                    .filter(Reply::isError)
+                    .map(reply -> "the wallet of " + trader + " is unreadable: " + reply);
         });
         return replies.getFirst().getFields();
     }
 
     private void startOperation() {
-        if (isStopped || runningCount >= MAX_RUNNING_COUNT || players.getAllPlayers().size() < 2) {
+        if (isStopped
+                || runningCount >= MAX_RUNNING_COUNT
+                || players.getAllPlayers().size() < 2) {
             return;
         }
         runningCount++;
-        TradeSession session = idleSessions.size() < 3 ? new TradeSession(random) : idleSessions.remove(random.nextInt(idleSessions.size()));
+        TradeSession session = idleSessions.size() < 3
+                ? new TradeSession(random)
+                : idleSessions.remove(random.nextInt(idleSessions.size()));
         Trade earlier = ledger.trades.isEmpty() ? null : random.chooseElement(ledger.trades);
         if (earlier != null && !earlier.requestId.isEmpty() && random.nextBoolean(0.1)) {
             sendTrade(session, earlier);
@@ -120,23 +137,33 @@ public final class TradeWorkload {
                 .filter(trade -> trade.payees.getFirst().equals(payer))
                 .toList();
         int number = ledger.trades.size();
-        String requestId = random.chooseElement(List.of("", "trade" + number, new String(RequestIds.generateUuidV7(players.getWallClockMillis(), random), US_ASCII)));
+        String requestId = random.chooseElement(List.of(
+                "",
+                "trade" + number,
+                new String(RequestIds.generateUuidV7(players.getWallClockMillis(), random), US_ASCII)));
         ledger.trades.add(new Trade(
-                number, payer, traders.subList(1, traders.size()), random.nextInt(1, 60),
-                gifts.isEmpty() || random.nextBoolean() ? null : random.chooseElement(gifts), requestId));
+                number,
+                payer,
+                traders.subList(1, traders.size()),
+                random.nextInt(1, 60),
+                gifts.isEmpty() || random.nextBoolean() ? null : random.chooseElement(gifts),
+                requestId));
         return ledger.trades.getLast();
     }
 
     private void sendTrade(TradeSession session, Trade trade) {
         trade.openAttemptCount++;
-        List<Player> traders = Stream.concat(Stream.of(trade.payer), trade.payees.stream()).toList();
+        List<Player> traders =
+                Stream.concat(Stream.of(trade.payer), trade.payees.stream()).toList();
         Consumer<Reply> handler = reply -> {
             countReply("trade", reply);
             if (ledger.checkReply(trade, reply) && !trade.requestId.isEmpty()) {
                 session.seenTrades.set(trade.number);
             }
             if (reply.isError() && !trade.requestId.isEmpty() && !isStopped && random.nextBoolean(0.6)) {
-                context.scheduler().scheduleAction(random.nextLogUniform(1, 300 * Durations.MILLISECOND), () -> sendTrade(session, trade));
+                context.scheduler()
+                        .scheduleAction(
+                                random.nextLogUniform(1, 300 * Durations.MILLISECOND), () -> sendTrade(session, trade));
             } else {
                 endOperation(session, traders);
             }
@@ -145,7 +172,8 @@ public final class TradeWorkload {
         if (trade.requestId.isEmpty()) {
             RouterConnection.sendSingleCommand(chooseRouter(), command, handler);
         } else {
-            session.sendCommand(chooseRouter(), traders.get(1 - trade.number % 2).shardId, trade.requestId, command, handler);
+            session.sendCommand(
+                    chooseRouter(), traders.get(1 - trade.number % 2).shardId, trade.requestId, command, handler);
         }
     }
 
@@ -157,18 +185,23 @@ public final class TradeWorkload {
         Player first = readTraders.getFirst();
         List<String> command = isScan
                 ? List.of("SCAN", "0", "MATCH", first.hashTag + ":gift*", "COUNT", "10000")
-                : Commands.createTransaction(readTraders.stream().map(TradeWorkload::createWalletRead).toList());
+                : Commands.createTransaction(readTraders.stream()
+                        .map(TradeWorkload::createWalletRead)
+                        .toList());
         BitSet requiredTrades = isPlain ? ledger.copyConfirmedTrades() : session.seenTrades;
         Consumer<Reply> handler = reply -> {
             countReply(readTraders.size() > 1 ? "tradeView" : "tradeRead", reply);
             if (reply.isError()) {
                 Commands.checkError(reply);
             } else if (isScan) {
-                Set<String> keys = reply.getElement(1).getElements().stream().map(Reply::getText).collect(Collectors.toSet());
+                Set<String> keys = reply.getElement(1).getElements().stream()
+                        .map(Reply::getText)
+                        .collect(Collectors.toSet());
                 requiredTrades.or(ledger.checkGifts(first, keys, requiredTrades));
             } else {
                 Map<Player, Map<String, String>> wallets = new LinkedHashMap<>();
-                readTraders.forEach(trader -> wallets.put(trader, reply.getElement(1).getElement(wallets.size()).getFields()));
+                readTraders.forEach(trader -> wallets.put(
+                        trader, reply.getElement(1).getElement(wallets.size()).getFields()));
                 requiredTrades.or(ledger.checkView(wallets, requiredTrades));
             }
             endOperation(session, traders);
@@ -202,7 +235,9 @@ public final class TradeWorkload {
     }
 
     private void countReply(String name, Reply reply) {
-        context.coverage().countEvent("client." + name + (reply.isError() ? "." + reply.getText().split(" ", 2)[0] : ""));
+        context.coverage()
+                .countEvent("client." + name
+                        + (reply.isError() ? "." + reply.getText().split(" ", 2)[0] : ""));
     }
 
     private static List<String> createWalletRead(Player trader) {

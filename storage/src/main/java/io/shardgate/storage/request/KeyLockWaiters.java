@@ -1,25 +1,26 @@
 package io.shardgate.storage.request;
 
-import java.util.Optional;
 import io.shardgate.commands.keyspace.KeyLock;
-import java.util.LinkedHashMap;
-import io.shardgate.storage.state.ShardState;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
-import java.util.Map;
 import io.shardgate.core.runtime.Peer;
-import java.util.function.LongConsumer;
 import io.shardgate.protocol.admission.AdmissionLimits;
-import java.util.ArrayList;
 import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.storage.state.ShardPhase;
-import java.util.function.Consumer;
+import io.shardgate.storage.shard.CacheMissException;
+import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreView;
 import io.shardgate.storage.state.GroupState;
-import io.shardgate.core.message.DataMessage.RefusalReason;
-import io.shardgate.storage.shard.CacheMissException;
+import io.shardgate.storage.state.ShardPhase;
+import io.shardgate.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import io.shardgate.storage.shard.ShardReplica;
+
 /**
  * The requests that wait for the key lock of a transaction. Invariant: a cycle of waits ends, because a request whose transaction holds
  * other locks waits only briefly for one lock of an older transaction, and then aborts its attempt. Safety does not depend on this class.
@@ -33,9 +34,9 @@ final class KeyLockWaiters {
 
     private record LockId(int shardId, long prepareSequence) {}
 
-    private record Waiter(StorageRequest call, long priority) {}
+    private record Waiter(StorageRequest call, long rank) {}
 
-    /** {@code waiters} ascend by priority. */
+    /** {@code waiters} ascend by rank. */
     private record WaitQueue(LockId lockId, KeyLock lock, long startNanos, List<Waiter> waiters) {}
 
     private final NodeContext context;
@@ -54,23 +55,31 @@ final class KeyLockWaiters {
         this.dispatcher = dispatcher;
         releaseTask = new CoalescedTask(context.environment(), () -> releaseWaiters(false));
         checkTask = new CoalescedTask(context.environment(), this::checkWaiters);
-        waitCounter = context.getMetrics().createCounter("shardgate_key_lock_waits_total", "Waits of requests for a key that a transaction has locked");
+        waitCounter = context.getMetrics()
+                .createCounter(
+                        "shardgate_key_lock_waits_total", "Waits of requests for a key that a transaction has locked");
     }
 
     /** Dispatches {@code call} again when {@code lock} is released, or refuses it. */
     void addWaiter(StorageRequest call, KeyLock lock) {
-        List<Waiter> waiters = queuesByLockId
-                .computeIfAbsent(new LockId(call.getShardId(), lock.prepareSequence()), lockId -> new WaitQueue(lockId, lock, context.getNanoTime(), new ArrayList<>()))
+        List<Waiter> waiters = queuesByLockId.computeIfAbsent(
+                        new LockId(call.getShardId(), lock.prepareSequence()),
+                        lockId -> new WaitQueue(lockId, lock, context.getNanoTime(), new ArrayList<>()))
                 .waiters;
         waitCounter.accept(1);
-long priority = call.isWrite() ? call.getWriteRequest().getLockPriority() : Long.MIN_VALUE;
+        long rank = call.isWrite() ? call.getWriteRequest().getWaitRank() : 0;
         int index = waiters.size();
-        while (index > 0 && waiters.get(index - 1).priority > priority) {
+        while (index > 0 && waiters.get(index - 1).rank > rank) {
             index--;
         }
-        waiters.add(index, new Waiter(call, priority));
+        waiters.add(index, new Waiter(call, rank));
         if (waiters.size() > MAX_WAITER_COUNT) {
-            responder.sendRefusal(waiters.removeLast().call, RefusalReason.LOCKED);
+            StorageRequest evicted = waiters.removeLast().call;
+if (mustYield(evicted, lock)) {
+context.environment().deferTask(() -> dispatchYielding(evicted));
+} else {
+responder.sendRefusal(evicted, RefusalReason.LOCKED);
+}
         }
         checkTask.scheduleRun(CHECK_INTERVAL_NANOS);
         // A worker thread may have found the lock in an outdated view.
@@ -95,14 +104,14 @@ long priority = call.isWrite() ? call.getWriteRequest().getLockPriority() : Long
     }
 
     /** Reports that a shard may have a new owner. */
-void handleShardChange() {
-if (!queuesByLockId.isEmpty()) {
-context.environment().deferTask(() -> releaseWaiters(true));
-}
-}
+    void handleShardChange() {
+        if (!queuesByLockId.isEmpty()) {
+            context.environment().deferTask(() -> releaseWaiters(true));
+        }
+    }
 
-/** With {@code includesUnknown}, it also dispatches the waiters of a lock that the event loop cannot look up. */
-private void releaseWaiters(boolean includesUnknown) {
+    /** With {@code includesUnknown}, it also dispatches the waiters of a lock that the event loop cannot look up. */
+    private void releaseWaiters(boolean includesUnknown) {
         for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
             if (!findLockState(queue, true).orElse(!includesUnknown)) {
                 boolean blocksReads = findLockState(queue, false).orElse(!includesUnknown);
@@ -115,13 +124,13 @@ private void releaseWaiters(boolean includesUnknown) {
         releaseWaiters(true);
         long nowNanos = context.getNanoTime();
         for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
-            removeCalls(queue, call -> nowNanos - call.readNanos >= AdmissionLimits.MAX_BURST_NANOS || call.isExpired(nowNanos))
+            removeCalls(
+                            queue,
+                            call -> nowNanos - call.readNanos >= AdmissionLimits.MAX_BURST_NANOS
+                                    || call.isExpired(nowNanos))
                     .forEach(call -> responder.sendRefusal(call, RefusalReason.LOCKED));
             if (nowNanos - queue.startNanos >= CHECK_INTERVAL_NANOS) {
-                for (StorageRequest call : removeCalls(queue, call -> call.isWrite() && call.getWriteRequest().mustYieldTo(queue.lock))) {
-                    call.getWriteRequest().enableYielding();
-                    dispatcher.accept(call);
-                }
+                removeCalls(queue, call -> mustYield(call, queue.lock)).forEach(this::dispatchYielding);
             }
         }
         if (!queuesByLockId.isEmpty()) {
@@ -129,7 +138,16 @@ private void releaseWaiters(boolean includesUnknown) {
         }
     }
 
-    private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<StorageRequest> filter) {
+    private static boolean mustYield(StorageRequest call, KeyLock lock) {
+return call.isWrite() && call.getWriteRequest().mustYieldTo(lock);
+}
+
+private void dispatchYielding(StorageRequest call) {
+call.getWriteRequest().enableYielding();
+dispatcher.accept(call);
+}
+
+private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<StorageRequest> filter) {
         List<StorageRequest> calls = new ArrayList<>();
         queue.waiters.removeIf(waiter -> filter.test(waiter.call) && calls.add(waiter.call));
         if (!calls.isEmpty() && queue.waiters.isEmpty()) {
@@ -139,14 +157,20 @@ private void releaseWaiters(boolean includesUnknown) {
     }
 
     /** Returns whether the lock is held, if that is known. */
-private Optional<Boolean> findLockState(WaitQueue queue, boolean includesUncommitted) {
+    private Optional<Boolean> findLockState(WaitQueue queue, boolean includesUncommitted) {
         ShardState shard = state.findShard(queue.lockId.shardId);
-        if (shard == null || !shard.getPhase().hasStore() || shard.getPhase() == ShardPhase.HANDED_OFF || shard.isDamaged()) {
+        if (shard == null
+                || !shard.getPhase().hasStore()
+                || shard.getPhase() == ShardPhase.HANDED_OFF
+                || shard.isDamaged()) {
             return Optional.empty();
         }
         ShardReplica replica = shard.getReplica();
         try {
-            return Optional.of(queue.lock.isHeldIn(includesUncommitted ? replica.createAppendedReader(null) : replica.createCommittedReader(StoreView.MAX_PLAYER_BYTES)));
+            return Optional.of(queue.lock.isHeldIn(
+                    includesUncommitted
+                            ? replica.createAppendedReader(null)
+                            : replica.createCommittedReader(StoreView.MAX_PLAYER_BYTES)));
         } catch (CacheMissException _) {
             return Optional.empty();
         }

@@ -43,7 +43,7 @@ final class ReadExecutor {
     private final Responder responder;
     private final RoleManager roles;
     private final WorkerQueues workers;
-private final KeyLockWaiters lockWaiters;
+    private final KeyLockWaiters lockWaiters;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
@@ -51,8 +51,13 @@ private final KeyLockWaiters lockWaiters;
     private final LongConsumer workerReadCounter;
 
     ReadExecutor(
-            NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers, KeyLockWaiters lockWaiters) {
-this.lockWaiters = lockWaiters;
+            NodeContext context,
+            CommandEngine engine,
+            Responder responder,
+            RoleManager roles,
+            WorkerQueues workers,
+            KeyLockWaiters lockWaiters) {
+        this.lockWaiters = lockWaiters;
         this.environment = context.environment();
         this.workers = workers;
         this.slowResults = new SlowReadResults(environment);
@@ -76,9 +81,11 @@ this.lockWaiters = lockWaiters;
     /** Reads the shard as it is committed now. */
     void executeRead(StorageRequest call, ShardState shard) {
         if (call.requiredSequence == NO_SEQUENCE) {
-call.requiredSequence = call.isFresh() ? shard.getReplica().getCommittedSequence() : Math.max(call.request.floorSequence(), call.request.tokenSequence());
-}
-executeRead(call, shard, shard.getReplica());
+            call.requiredSequence = call.isFresh()
+                    ? shard.getReplica().getCommittedSequence()
+                    : Math.max(call.request.floorSequence(), call.request.tokenSequence());
+        }
+        executeRead(call, shard, shard.getReplica());
     }
 
     private void executeRead(StorageRequest call, ShardState shard, ShardReplica replica) {
@@ -146,7 +153,8 @@ executeRead(call, shard, shard.getReplica());
                         ? MAX_DECODED_READ_BYTES
                         : StoreView.MAX_PLAYER_BYTES;
         try {
-            ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments, call.requiredSequence);
+            ReadResult result =
+                    engine.executeRead(replica.createCommittedReader(maxBytes), arguments, call.requiredSequence);
             sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
@@ -204,26 +212,27 @@ executeRead(call, shard, shard.getReplica());
             view.enablePrefetching(miss);
         }
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
-        view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, call.requiredSequence), result -> {
-            if (result.isPresent()) {
-                // The reply of a watch is the sequence itself, which changes without its rows.
-                if (!isCommand(arguments, "SHARDWATCH")) {
-                    slowResults.offerResult(call, replica, view, result.get());
-                }
-                sendResult(call, shard, replica, view.getSequence(), result.get());
-            } else if (replica.isDamaged()) {
-                refuseRead(call, replica, RefusalReason.DAMAGED);
-            } else {
-                call.recordProgress(environment.getNanoTime());
-                submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
-            }
-            if (result.isPresent() && isCaching && view.getReadBytes() <= StoreView.MAX_ORDINARY_BYTES) {
-                view.cacheRecordsAndClose(() -> permit.releasePermit(view.getReadBytes()));
-            } else {
-                view.closeView();
-                permit.releasePermit(view.getReadBytes());
-            }
-        });
+        view.runCommand(
+                WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, call.requiredSequence), result -> {
+                    if (result.isPresent()) {
+                        // The reply of a watch is the sequence itself, which changes without its rows.
+                        if (!isCommand(arguments, "SHARDWATCH")) {
+                            slowResults.offerResult(call, replica, view, result.get());
+                        }
+                        sendResult(call, shard, replica, view.getSequence(), result.get());
+                    } else if (replica.isDamaged()) {
+                        refuseRead(call, replica, RefusalReason.DAMAGED);
+                    } else {
+                        call.recordProgress(environment.getNanoTime());
+                        submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
+                    }
+                    if (result.isPresent() && isCaching && view.getReadBytes() <= StoreView.MAX_ORDINARY_BYTES) {
+                        view.cacheRecordsAndClose(() -> permit.releasePermit(view.getReadBytes()));
+                    } else {
+                        view.closeView();
+                        permit.releasePermit(view.getReadBytes());
+                    }
+                });
     }
 
     private static boolean isCommand(byte[][] arguments, String name) {
@@ -233,12 +242,12 @@ executeRead(call, shard, shard.getReplica());
     private void sendResult(
             StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
         if (result.blockingLock() != null) {
-lockWaiters.addWaiter(call, result.blockingLock());
-releaseDuplicates(call, replica, sequence, null);
-return;
-}
-call.transactionSequence = replica.getTransactions().getLastSequence();
-readCounter.accept(1);
+            lockWaiters.addWaiter(call, result.blockingLock());
+            releaseDuplicates(call, replica, sequence, null);
+            return;
+        }
+        call.transactionSequence = replica.getTransactions().getLastSequence();
+        readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);
         }

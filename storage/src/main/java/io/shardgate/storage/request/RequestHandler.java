@@ -1,13 +1,12 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.core.message.DataMessage.TransactionReport;
-import java.util.Optional;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.runtime.Peer;
@@ -26,6 +25,7 @@ import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -56,8 +56,8 @@ public final class RequestHandler {
     private final AdmissionQueue writeQueue;
     private final DuplicateRequests duplicateWrites;
     private final HeldCalls heldCalls;
-private final KeyLockWaiters lockWaiters;
-private final TransactionReporter transactionReporter;
+    private final KeyLockWaiters lockWaiters;
+    private final TransactionReporter transactionReporter;
     private final LargeWriteWindow largeWrites;
     private final DominantFlow writeFlows = new DominantFlow();
     private final ReadConfirmations confirmations;
@@ -108,18 +108,19 @@ private final TransactionReporter transactionReporter;
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::queueConfirmed);
         this.lockWaiters = new KeyLockWaiters(context, data.state(), responder, this::dispatchCall);
-this.transactionReporter = new TransactionReporter(context, data, lockWaiters);
-WorkerQueues workers = new WorkerQueues(context.environment());
+        this.transactionReporter = new TransactionReporter(context, data, lockWaiters);
+        WorkerQueues workers = new WorkerQueues(context.environment());
         this.writeContext = new WriteContext(
                 context,
                 engine,
                 responder,
                 new WriteMetrics(context.getMetrics()),
                 workers,
-                new WriteLocks(responder), (call, lock) -> {
-largeWrites.endStep(call);
-lockWaiters.addWaiter(call, lock);
-},
+                new WriteLocks(responder),
+                (call, lock) -> {
+                    largeWrites.endStep(call);
+                    lockWaiters.addWaiter(call, lock);
+                },
                 this::dispatchWrite);
         this.pendingReplies =
                 new PendingReplies(responder, plainWrites, context.settings().tailBytes());
@@ -130,7 +131,7 @@ lockWaiters.addWaiter(call, lock);
     public void handleRequest(Peer router, DataRequest request) {
         StorageRequest call = new StorageRequest(router, request);
         call.recordArrival(context.getNanoTime());
-transactionReporter.recordRouter(router);
+        transactionReporter.recordRouter(router);
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (ages.hasWatchBeforeStart(request)) {
@@ -159,7 +160,7 @@ transactionReporter.recordRouter(router);
     }
 
     public void handleRouterTime(Peer router, PingReply reply) {
-transactionReporter.recordRouter(router);
+        transactionReporter.recordRouter(router);
         transitGuard.recordRoundTrip(router, reply.pingId(), reply.routerTimeMillis());
     }
 
@@ -214,7 +215,7 @@ transactionReporter.recordRouter(router);
 
     /** Dispatches the waiting requests again at the end of the event batch. */
     public void retryHeldCalls() {
-lockWaiters.handleShardChange();
+        lockWaiters.handleShardChange();
         heldCalls.requestRetry();
     }
 
@@ -231,7 +232,7 @@ lockWaiters.handleShardChange();
 
     public void handleCommit() {
         largeWrites.scheduleRelease();
-lockWaiters.requestRelease();
+        lockWaiters.requestRelease();
         writeQueue.resumeFlows();
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
@@ -240,19 +241,19 @@ lockWaiters.requestRelease();
         ages.handleDisconnect(peer);
         plainWrites.handleDisconnect(peer);
         transitGuard.handleDisconnect(peer);
-transactionReporter.handleDisconnect(peer);
+        transactionReporter.handleDisconnect(peer);
     }
 
     /** Returns the shard's unresolved transactions, if it has any and this node is its primary. */
-public Optional<TransactionReport> createTransactionReport(ShardState shard) {
-return serving == null ? Optional.empty() : transactionReporter.createReport(shard);
-}
+    public Optional<TransactionReport> createTransactionReport(ShardState shard) {
+        return serving == null ? Optional.empty() : transactionReporter.createReport(shard);
+    }
 
-public void handleTick() {
+    public void handleTick() {
         ages.handleTick();
         transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();
-transactionReporter.sendReports(serving != null);
+        transactionReporter.sendReports(serving != null);
         reads.refuseExpiredDuplicates();
         duplicateWrites.removeExpired(context.getNanoTime()).forEach(call -> refuseCall(call, RefusalReason.EXPIRED));
     }
@@ -361,7 +362,7 @@ transactionReporter.sendReports(serving != null);
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
             serving.writes().executeWrite(call, shard);
-lockWaiters.requestRelease();
+            lockWaiters.requestRelease();
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();

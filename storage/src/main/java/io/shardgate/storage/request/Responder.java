@@ -66,12 +66,13 @@ final class Responder {
         ShardState shard = data.state().findShard(call.request.shardId());
         // The version of a kept write must not become a token that this node refuses.
         long entry = shard != null && shard.isSequenceLost(sequence) ? shard.getSequence() : sequence;
-        call.router.sendMessage(new DataReply(call.request.callId(), reply, entry, isDuplicate, createHints(shard), call.transactionSequence));
+        call.router.sendMessage(new DataReply(
+                call.request.callId(), reply, entry, isDuplicate, createHints(shard), call.transactionSequence));
         for (StorageRequest duplicate : removeDuplicates(call)) {
             // An error may concern only one attempt, such as the clock of its router.
             if (reply[0] != '-' && shard != null && isTokenValid(shard, duplicate.request.tokenSequence())) {
                 duplicate.transactionSequence = call.transactionSequence;
-sendReply(duplicate, reply, sequence, true);
+                sendReply(duplicate, reply, sequence, true);
             } else {
                 writeSubmitter.accept(duplicate);
             }

@@ -62,8 +62,8 @@ final class SlowReadResults {
                 : AdmissionLimits.REQUEST_TIMEOUT_NANOS;
         long nowNanos = environment.getNanoTime();
         if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR || !result.isShareable()) {
-return;
-}
+            return;
+        }
         entries.add(new Entry(
                 replica,
                 view.takeConflictDetector(),

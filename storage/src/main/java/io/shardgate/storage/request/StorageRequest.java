@@ -56,12 +56,12 @@ public final class StorageRequest {
     boolean isAdmitted;
 
     /** The sequence up to which a read must see the writes. Its first execution sets it, so no later lock can block it. */
-long requiredSequence = DataMessage.NO_SEQUENCE;
+    long requiredSequence = DataMessage.NO_SEQUENCE;
 
-/** The shard's {@link DataMessage.DataReply#transactionSequence} when the request was executed. */
-long transactionSequence;
+    /** The shard's {@link DataMessage.DataReply#transactionSequence} when the request was executed. */
+    long transactionSequence;
 
-/** The approximate heap size of the arguments. */
+    /** The approximate heap size of the arguments. */
     long requestBytes;
 
     /** Set once a write has had to wait for a lock, a worker thread or its chunks. */

@@ -1,24 +1,26 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.commands.transaction.TransactionRows;
-import io.shardgate.storage.state.MemberData;
-import java.util.ArrayList;
-import io.shardgate.core.message.DataMessage.TransactionReport;
-import java.util.Optional;
-import io.shardgate.storage.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Map;
-import io.shardgate.core.runtime.Peer;
-import java.util.stream.Collectors;
-import io.shardgate.storage.state.ShardState;
-import java.util.HashMap;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shardgate.commands.transaction.TransactionRows;
+import io.shardgate.core.message.DataMessage.TransactionReport;
+import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.UnresolvedTransaction;
-import java.util.List;
-import java.util.SequencedSet;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reports overdue intents and decisions to routers, which resolve them; so a storage node needs no shard map. A report decides nothing, and
  * any member may send it to any router.
@@ -41,10 +43,13 @@ final class TransactionReporter {
         this.context = context;
         this.data = data;
         this.waiters = waiters;
-        context.getMetrics().registerGauge(
-                "shardgate_unresolved_transactions",
-                "Intents and decisions that have outlasted their timeout",
-                () -> data.state().listShards().stream().flatMap(this::streamOverdue).count());
+        context.getMetrics()
+                .registerGauge(
+                        "shardgate_unresolved_transactions",
+                        "Intents and decisions that have outlasted their timeout",
+                        () -> data.state().listShards().stream()
+                                .flatMap(this::streamOverdue)
+                                .count());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -60,15 +65,16 @@ final class TransactionReporter {
         lastRouter = null;
     }
 
-    /** Every member tells the routers whose requests wait. A primary also tells each of its routers in turn. */
+    /** Every member tells the routers whose requests wait. A primary also tells each of its routers in turn, and so does a follower of old rows, because the primary may have no router. */
     void sendReports(boolean isPrimary) {
         for (ShardState shard : data.state().listShards()) {
             TransactionReport report = createReport(shard).orElse(null);
-if (report == null) {
-continue;
-}
+            if (report == null) {
+                continue;
+            }
             waiters.listRouters(shard.getShardId()).forEach(router -> router.sendMessage(report));
-            if (isPrimary && !routers.isEmpty() && isReportDue(shard, report.transactions())) {
+            boolean isOld = report.transactions().stream().anyMatch(transaction -> transaction.ageMillis() >= MAX_INTERVAL_MILLIS);
+if ((isPrimary || isOld) && !routers.isEmpty() && isReportDue(shard, report.transactions())) {
                 reportNanosByShardId.put(shard.getShardId(), context.getNanoTime());
                 routers.addLast(routers.removeFirst());
                 routers.getLast().sendMessage(report);
@@ -77,16 +83,24 @@ continue;
     }
 
     /** Returns nothing unless the shard has overdue rows. */
-Optional<TransactionReport> createReport(ShardState shard) {
-List<UnresolvedTransaction> overdue = hasRows(shard) ? selectReported(shard) : List.of();
-return overdue.isEmpty() ? Optional.empty() : Optional.of(new TransactionReport(data.member().getClusterId(), overdue));
-}
+    Optional<TransactionReport> createReport(ShardState shard) {
+        List<UnresolvedTransaction> overdue = hasRows(shard) ? selectReported(shard) : List.of();
+        return overdue.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new TransactionReport(data.member().getClusterId(), overdue));
+    }
 
-private Stream<UnresolvedTransaction> streamOverdue(ShardState shard) {
+    private Stream<UnresolvedTransaction> streamOverdue(ShardState shard) {
         long nowNanos = context.getNanoTime();
-        return !hasRows(shard) ? Stream.empty() : shard.getReplica().getTransactions().listRows().stream()
-                .map(row -> TransactionRows.describeIfOverdue(shard.getShardId(), row.key(), row.value(), NANOSECONDS.toMillis(nowNanos - row.addedNanos())))
-                .flatMap(Optional::stream);
+        return !hasRows(shard)
+                ? Stream.empty()
+                : shard.getReplica().getTransactions().listRows().stream()
+                        .map(row -> TransactionRows.describeIfOverdue(
+                                shard.getShardId(),
+                                row.key(),
+                                row.value(),
+                                NANOSECONDS.toMillis(nowNanos - row.addedNanos())))
+                        .flatMap(Optional::stream);
     }
 
     /** A random selection keeps the rows whose other shard is down from displacing the rest. */
@@ -97,13 +111,19 @@ private Stream<UnresolvedTransaction> streamOverdue(ShardState shard) {
     }
 
     private boolean isReportDue(ShardState shard, List<UnresolvedTransaction> overdue) {
-        long minAgeMillis = overdue.stream().mapToLong(UnresolvedTransaction::ageMillis).min().orElseThrow();
+        long minAgeMillis = overdue.stream()
+                .mapToLong(UnresolvedTransaction::ageMillis)
+                .min()
+                .orElseThrow();
         Long reportNanos = reportNanosByShardId.get(shard.getShardId());
         return reportNanos == null
-                || NANOSECONDS.toMillis(context.getNanoTime() - reportNanos) >= Math.min(minAgeMillis / INTERVAL_DIVISOR, MAX_INTERVAL_MILLIS);
+                || NANOSECONDS.toMillis(context.getNanoTime() - reportNanos)
+                        >= Math.min(minAgeMillis / INTERVAL_DIVISOR, MAX_INTERVAL_MILLIS);
     }
 
     private static boolean hasRows(ShardState shard) {
-        return shard.getPhase().isOwner() && !shard.isDamaged() && !shard.getReplica().getTransactions().listRows().isEmpty();
+        return shard.getPhase().isOwner()
+                && !shard.isDamaged()
+                && !shard.getReplica().getTransactions().listRows().isEmpty();
     }
 }

@@ -1,9 +1,9 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.commands.keyspace.KeyLock;
-import java.util.function.BiConsumer;
 import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.storage.runtime.NodeContext;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -17,7 +17,8 @@ record WriteContext(
         Responder responder,
         WriteMetrics metrics,
         WorkerQueues workers,
-        WriteLocks locks, BiConsumer<StorageRequest, KeyLock> blockedWriteHandler,
+        WriteLocks locks,
+        BiConsumer<StorageRequest, KeyLock> blockedWriteHandler,
         Consumer<StorageRequest> dispatcher) {
     /** Returns whether {@code call} has too many arguments to execute on the event loop. */
     boolean isLarge(StorageRequest call) {

@@ -1,17 +1,17 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.command.CommitCommands;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.protocol.command.CommandType;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ChunkedValue;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RestartSkips;
@@ -50,9 +50,9 @@ final class WriteExecutor {
     void executeWrite(StorageRequest call, ShardState shard) {
         RestartSkips.appendSkipIfDue(appender.primary(), shard);
         if (refuseBeforeUpgrade(call, shard)) {
-return;
-}
-WriteLocks.Lock lock = context.locks().findLock(call);
+            return;
+        }
+        WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);
             return;
@@ -89,7 +89,8 @@ WriteLocks.Lock lock = context.locks().findLock(call);
                 context.responder(),
                 context.metrics(),
                 context.workers(),
-                new WriteLocks(context.responder()), (_, _) -> {},
+                new WriteLocks(context.responder()),
+                (_, _) -> {},
                 _ -> {});
         TimeBounds time = clock.computeBounds(call);
         try {
@@ -133,10 +134,10 @@ WriteLocks.Lock lock = context.locks().findLock(call);
     private void finishWrite(
             StorageRequest call, ShardState shard, WriteResult executed, byte @Nullable [] workerPayload) {
         if (executed.blockingLock() != null) {
-context.blockedWriteHandler().accept(call, executed.blockingLock());
-return;
-}
-WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
+            context.blockedWriteHandler().accept(call, executed.blockingLock());
+            return;
+        }
+        WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
         if (!result.changes().isEmpty()) {
             if (refuseWithoutSpace(call)) {
                 return;
@@ -152,7 +153,7 @@ WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequenc
             context.metrics().duplicateCounter().accept(1);
         }
         context.metrics().countTimeRefusal(result.reply());
-call.transactionSequence = shard.getReplica().getTransactions().getLastSequence();
+        call.transactionSequence = shard.getReplica().getTransactions().getLastSequence();
         // A reply without an entry of its own may depend on any uncommitted one.
         pendingReplies.addReply(data.log().getLastIndex(), call, result);
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
@@ -169,21 +170,24 @@ call.transactionSequence = shard.getReplica().getTransactions().getLastSequence(
             return false;
         }
         if (call.getWriteRequest().isResolution()) {
-// No new intent is accepted, so these writes are few. Without them, keys would stay locked even for reads.
-return false;
-}
-context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
+            // No new intent is accepted, so these writes are few. Without them, keys would stay locked even for reads.
+            return false;
+        }
+        context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
         return true;
     }
 
-/** Returns whether {@code call} was refused. Once one group has prepared a transaction, the others are about to reach its level. */
-private boolean refuseBeforeUpgrade(StorageRequest call, ShardState shard) {
-CommandType type = data.state().getFormatLevel() < FormatLevels.TRANSACTIONS ? call.getWriteRequest().findCommitType() : null;
-if (type == CommandType.TXNPREPARE) {
-context.responder().sendReply(call, RespWriter.encodeError(CommitCommands.UPGRADE_ERROR), shard.getSequence(), true);
-} else if (type != null) {
-context.responder().sendRefusal(call, RefusalReason.UNAVAILABLE);
-}
-return type != null;
-}
+    /** Returns whether {@code call} was refused. Once one group has prepared a transaction, the others are about to reach its level. */
+    private boolean refuseBeforeUpgrade(StorageRequest call, ShardState shard) {
+        CommandType type = data.state().getFormatLevel() < FormatLevels.TRANSACTIONS
+                ? call.getWriteRequest().findCommitType()
+                : null;
+        if (type == CommandType.TXNPREPARE) {
+            context.responder()
+                    .sendReply(call, RespWriter.encodeError(CommitCommands.UPGRADE_ERROR), shard.getSequence(), true);
+        } else if (type != null) {
+            context.responder().sendRefusal(call, RefusalReason.UNAVAILABLE);
+        }
+        return type != null;
+    }
 }

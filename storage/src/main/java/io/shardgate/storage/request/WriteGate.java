@@ -87,8 +87,8 @@ public final class WriteGate {
 
     /** Returns true if the write may execute now. Otherwise it has been queued or refused. */
     boolean admitCall(StorageRequest call, boolean isLarge, long uncommittedBytes) {
-// Throttling a resolution would only prolong its locks.
-call.isAdmitted |= call.getWriteRequest().isResolution();
+        // Throttling a resolution would only prolong its locks.
+        call.isAdmitted |= call.getWriteRequest().isResolution();
         long nowNanos = context.getNanoTime();
         if (state == State.SWITCHING && (isLarge || uncommittedBytes > MAX_SWITCH_UNCOMMITTED_BYTES)) {
             transitionTo(State.FROZEN);

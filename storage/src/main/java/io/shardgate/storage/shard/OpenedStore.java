@@ -1,9 +1,9 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.core.row.RowChange;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.RequestIdFilter;
@@ -12,7 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A store, and what a replica reads from it once, on the thread that opens it. */
-record OpenedStore(ShardStore store, StoreSnapshot snapshot, RequestIdFilter requestIds, boolean hasFormat1Rows, List<RowChange> transactionRows) {
+record OpenedStore(
+        ShardStore store,
+        StoreSnapshot snapshot,
+        RequestIdFilter requestIds,
+        boolean hasFormat1Rows,
+        List<RowChange> transactionRows) {
     /** Closes {@code store} if it is damaged. */
     static OpenedStore inspectStore(ShardStore store, StorageSettings settings, long timeMillis) {
         StoreSnapshot snapshot = null;
@@ -22,7 +27,8 @@ record OpenedStore(ShardStore store, StoreSnapshot snapshot, RequestIdFilter req
                     store,
                     snapshot,
                     new RequestIdFilter(snapshot, timeMillis, settings.tailBytes() / 4),
-                    hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS), listRows(snapshot, RowTables.TRANSACTIONS));
+                    hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS),
+                    listRows(snapshot, RowTables.TRANSACTIONS));
         } catch (StoreDamageException e) {
             if (snapshot != null) {
                 snapshot.closeSnapshot();
@@ -38,9 +44,12 @@ record OpenedStore(ShardStore store, StoreSnapshot snapshot, RequestIdFilter req
         return !keys.isEmpty();
     }
 
-private static List<RowChange> listRows(RowReader rows, byte table) {
-List<RowChange> changes = new ArrayList<>();
-rows.scanRows(RowTables.createStartKey(table), RowTables.createEndKey(table), (key, row) -> changes.add(RowChange.createChange(key, row)));
-return changes;
-}
+    private static List<RowChange> listRows(RowReader rows, byte table) {
+        List<RowChange> changes = new ArrayList<>();
+        rows.scanRows(
+                RowTables.createStartKey(table),
+                RowTables.createEndKey(table),
+                (key, row) -> changes.add(RowChange.createChange(key, row)));
+        return changes;
+    }
 }

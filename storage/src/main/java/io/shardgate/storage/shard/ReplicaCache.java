@@ -31,7 +31,7 @@ final class ReplicaCache {
     private final int replicaId;
     private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
-private final TransactionTable transactions;
+    private final TransactionTable transactions;
     /** Learns the key of each head or page that a command or an applied write did not find in the cache. */
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
@@ -47,8 +47,13 @@ private final TransactionTable transactions;
     private long lastPageDiscardSequence;
     private boolean mayHaveFormat1Rows;
 
-    ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, TransactionTable transactions, Consumer<byte[]> missListener) {
-this.transactions = transactions;
+    ReplicaCache(
+            RecordCache cache,
+            int replicaId,
+            OpenedStore store,
+            TransactionTable transactions,
+            Consumer<byte[]> missListener) {
+        this.transactions = transactions;
         this.cache = cache;
         this.replicaId = replicaId;
         this.prefetcher = cache.createPrefetcher();
@@ -66,10 +71,10 @@ this.transactions = transactions;
     }
 
     TransactionTable getTransactions() {
-return transactions;
-}
+        return transactions;
+    }
 
-boolean mayHaveFormat1Rows() {
+    boolean mayHaveFormat1Rows() {
         return mayHaveFormat1Rows;
     }
 
@@ -78,9 +83,9 @@ boolean mayHaveFormat1Rows() {
     @Nullable
     ByteBuffer findRecord(byte[] key, long keyHash, boolean isUse) {
         if (key[0] == RowTables.TRANSACTIONS) {
-return transactions.findRecord(key, keyHash);
-}
-ByteBuffer record = cache.findRecord(replicaId, key, keyHash, isUse);
+            return transactions.findRecord(key, keyHash);
+        }
+        ByteBuffer record = cache.findRecord(replicaId, key, keyHash, isUse);
         if (record != RecordCache.NOT_CACHED || key[0] != RowTables.HEADS) {
             return record;
         }
@@ -119,8 +124,8 @@ ByteBuffer record = cache.findRecord(replicaId, key, keyHash, isUse);
             } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
                 mayHaveFormat1Rows = true;
             } else if (table == RowTables.TRANSACTIONS) {
-transactions.recordChange(next.change, write.sequence);
-}
+                transactions.recordChange(next.change, write.sequence);
+            }
         }
     }
 
@@ -152,8 +157,8 @@ transactions.recordChange(next.change, write.sequence);
         if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
             applyDiscard(next);
         } else if (key[0] == RowTables.TRANSACTIONS) {
-transactions.applyChange(change);
-} else if (HeadFilter.isFilterKey(key)) {
+            transactions.applyChange(change);
+        } else if (HeadFilter.isFilterKey(key)) {
             ByteBuffer filter = findPresentRecord(key, false);
             if (filter != null) {
                 HeadFilter.addHead(filter, change.key());

@@ -12,7 +12,12 @@ record ReplicaRows(
             StoreHandle handle,
             Consumer<byte[]> missListener) {
         ShardTail tail = new ShardTail(context.tailUsage());
-        ReplicaCache cache = new ReplicaCache(context.cache(), replicaId, store, new TransactionTable(context.node().environment(), store), missListener);
+        ReplicaCache cache = new ReplicaCache(
+                context.cache(),
+                replicaId,
+                store,
+                new TransactionTable(context.node().environment(), store),
+                missListener);
         StoreSnapshots snapshots = new StoreSnapshots(context.node(), handle, tail, store.snapshot());
         WriteBack writeBack = new WriteBack(context, handle, tail, snapshots);
         ShardApplier applier = new ShardApplier(

@@ -1,14 +1,15 @@
 package io.shardgate.storage.shard;
 
 import io.shardgate.commands.transaction.TransactionRows;
-import org.jspecify.annotations.Nullable;
 import io.shardgate.core.row.RowChange;
-import io.shardgate.core.runtime.Environment;
-import java.util.Map;
-import java.util.LinkedHashMap;
 import io.shardgate.core.row.RowKey;
+import io.shardgate.core.runtime.Environment;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * All applied rows of one replica's {@link RowTables#TRANSACTIONS}. Invariant: the copy is complete, so no lookup of an intent or a
  * decision reads the store, and a new primary or owner knows the unresolved ones at once.
@@ -55,7 +56,8 @@ public final class TransactionTable {
         }
     }
 
-    @Nullable ByteBuffer findRecord(byte[] key, long keyHash) {
+    @Nullable
+    ByteBuffer findRecord(byte[] key, long keyHash) {
         if (TransactionRows.isMarker(key)) {
             return hasMarker ? ByteBuffer.allocate(0) : null;
         }
