@@ -169,7 +169,8 @@ class FailoverRuleTest {
         List<Message> answers = scenario.probeWrite(primary, 1, term);
         scenario.runForMillis(5_000);
 
-        assertThat(member.getStatus().hasJoined()).isTrue();
+        assertThat(member.getStatus().hasJoined()).isEqualTo(!isMetadataOld);
+        assertThat(member.getStatus().term()).isGreaterThan(term);
         assertThat(answers).noneMatch(DataReply.class::isInstance);
         List.of(delay, appointeePartition, controlPartition).forEach(Fault::endFault);
         scenario.checkRecovery();

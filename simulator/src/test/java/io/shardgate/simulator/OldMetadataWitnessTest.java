@@ -21,6 +21,17 @@ class OldMetadataWitnessTest {
         assertGroupWaitsForPrimary(() -> {});
     }
 
+    /** All three members run, and so confirm the group, but two of their disks lack the last term. */
+    @Test
+    void routerThatKnowsTheLastTermMakesTheGroupWaitForAnUnmountedDisk() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
+        StorageHost primary = scenario.getPrimary(0);
+        assertGroupWaitsForPrimary(() -> {
+            primary.replaceImage(new DiskImage());
+            primary.startProcess();
+        });
+    }
+
     /** Only the continuity record of the old disk knows the last term. */
     @Test
     void groupWaitsForItsPrimaryWithoutAnyRouter() {
@@ -29,7 +40,6 @@ class OldMetadataWitnessTest {
 
     /** The old disk has no continuity record, as on another host. */
     @Test
-    @ExpectedFailure("SinglePrimaryPerTerm")
     void groupWaitsForItsPrimaryWithoutAnyRouterOrRecord() {
         StorageHost follower = scenario.getAsyncFollower(0);
         assertGroupWaitsForPrimary(() -> {
@@ -43,6 +53,7 @@ class OldMetadataWitnessTest {
         StorageHost primary = scenario.getPrimary(0);
         StorageHost staleFollower = scenario.getSyncFollower(0);
         StorageHost follower = scenario.getAsyncFollower(0);
+        DiskImage primaryImage = primary.getImage();
         DiskImage oldImage = follower.getImage().createCopy();
         follower.killProcess();
         scenario.runForMillis(3_000);
@@ -65,6 +76,7 @@ class OldMetadataWitnessTest {
         scenario.runForMillis(20_000);
 
         assertThat(scenario.cluster.findPrimary(0)).isNull();
+        primary.replaceImage(primaryImage);
         primary.startProcess();
         scenario.cluster.waitUntilHealthy();
         scenario.cluster.getRouters().forEach(Host::startProcess);

@@ -106,7 +106,10 @@ class TwoOldDisksTest extends RecoveryFixture {
         scenario.runForMillis(5_000);
         thirdMemberFault.run();
         rollback.run();
+        // The coordinators keep their records, because a new metadata epoch would stop the group.
+        scenario.cluster.setRecordLifetime(RecordLifetime.BOOT);
         scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        eraseRecordsAtEachStart();
         return token;
     }
 

@@ -83,10 +83,10 @@ public final class MaintenanceCommands {
         }
         for (int groupId : groupIds) {
             Group group = state.requireGroup(groupId);
-            if (group.isServing()) {
+            supervisors.getSupervisor(group).resumeGroup();
+            if (group.isServing() && !group.confirmation.isPending()) {
                 continue;
             }
-            supervisors.getSupervisor(group).resumeGroup();
             if (AppointmentRule.canAppoint(group) || hasJoiningMember(group)) {
                 pendingGroupIds.add(groupId);
             } else {
@@ -109,6 +109,7 @@ public final class MaintenanceCommands {
 
     private static boolean hasJoiningMember(Group group) {
         return !group.isRebuilding()
+ && !group.confirmation.isPending()
                 && !group.listNodes(node ->
                                 node.isRunning() && node.getRefusalReason().isEmpty() && !node.isActive())
                         .isEmpty();

@@ -99,7 +99,7 @@ public final class GroupSupervisor {
 
     private void learnTerm(String nodeId, long term) {
         if (term > group.getAllocatedTerm() && group.getMembership().hasMember(nodeId)) {
-            group.updateRecord(stored -> stored.withAllocatedTerm(term));
+            group.updateRecord(stored -> stored.withAllocatedTerm(term).withAppointedTerm(0, 0, null));
             attempt = null;
         }
     }
@@ -222,7 +222,8 @@ public final class GroupSupervisor {
 
     /** Accepts an operator's assertion that no disk was restored, if the group needs it and can resume with it. */
     public void resumeGroup() {
-        if (!AppointmentRule.canAppoint(group) && AppointmentRule.canResume(group)) {
+        group.confirmation.acceptAssertion();
+        if (!group.isServing() && !AppointmentRule.canAppoint(group) && AppointmentRule.canResume(group)) {
             LOGGER.warn("groupId={}: an operator asserts that no disk was restored", group.id);
             group.listNodes(Node::isActive).forEach(node -> group.completeLogs.markComplete(node.getHeartbeat()));
             evaluateGroup();
@@ -420,7 +421,7 @@ public final class GroupSupervisor {
         return context.getMillis() < ROUTER_DISCOVERY_MILLIS
                 && group.getShardReports() == null
                 && !group.isRecovering()
-                && group.listNodes(Node::isActive).size() < 3
+                && group.listNodes(node -> node.isActive() && !node.getHeartbeat().isBlank()).size() < 3
                 && group.completeLogs.countActiveMembers() == 1;
     }
 

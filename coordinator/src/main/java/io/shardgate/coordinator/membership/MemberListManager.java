@@ -43,15 +43,15 @@ final class MemberListManager {
     void handleHeartbeat(Node node) {
         Heartbeat heartbeat = node.getHeartbeat();
         Member listed = group.getMembership().getMember(node.getId());
-        if (findConfirmedLogEnd() == null) {
-            confirmGroup();
-        }
+        group.confirmation.evaluateReports();
         if (!heartbeat.hasJoined()) {
-            handleJoinRequest(node, listed);
+            if (!group.confirmation.isPending()) {
+                handleJoinRequest(node, listed);
+            }
         } else if (heartbeat.isVerified()
                 && heartbeat.incarnation() == listed.incarnation()
                 && heartbeat.diskId() != listed.diskId()
-                && hasConfirmedLog(heartbeat)) {
+                && group.confirmation.hasConfirmedLog(heartbeat)) {
             LOGGER.info(
                     "groupId={}: {} is verified on diskId={}, which replaces diskId={}",
                     group.id,
@@ -116,41 +116,6 @@ final class MemberListManager {
     void sendList(Consumer<Message> receiver) {
         MembershipUpdate update = new MembershipUpdate(state.getClusterId(), group.id, group.getMembership());
         context.writer.runWhenDurable(() -> receiver.accept(update));
-    }
-
-    /** The metadata may be old at the start of an epoch, so a new disk without the confirmed log may have been verified by a deposed primary. */
-    private @Nullable LogPosition findConfirmedLogEnd() {
-        Confirmation confirmation = group.getConfirmation();
-        return confirmation != null && confirmation.metadataEpoch() == context.getMetadataEpoch()
-                ? confirmation.logEnd()
-                : null;
-    }
-
-    private void confirmGroup() {
-        LogPosition logEnd = findReportedLogEnd();
-        if (logEnd != null) {
-            group.updateRecord(stored -> stored.withConfirmation(new Confirmation(context.getMetadataEpoch(), logEnd)));
-        }
-    }
-
-    private @Nullable LogPosition findReportedLogEnd() {
-        List<Node> listedNodes = group.listNodes(node -> node.isActive()
-                && group.getMembership()
-                        .hasDisk(node.getId(), node.getHeartbeat().diskId()));
-        if (listedNodes.size() < 2) {
-            return group.isRecovering() ? new LogPosition(group.getAllocatedTerm(), 0) : null;
-        }
-        return listedNodes.stream()
-                .map(node -> new LogPosition(
-                        node.getHeartbeat().lastTerm(), node.getHeartbeat().durableIndex()))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
-    }
-
-    private boolean hasConfirmedLog(Heartbeat heartbeat) {
-        LogPosition confirmedLogEnd = findConfirmedLogEnd();
-        return confirmedLogEnd != null
-                && new LogPosition(heartbeat.lastTerm(), heartbeat.durableIndex()).compareTo(confirmedLogEnd) >= 0;
     }
 
     /** A request that names a list from before the position's last change may be a delayed one, so it changes nothing. */

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import java.util.stream.Stream;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -78,8 +79,10 @@ public final class AppointmentRule {
 
     /** Returns whether the running members would suffice if no disk was restored, and nothing shows that they lack an entry. */
     public static boolean canResume(Group group) {
-        List<Vote> votes =
-                predictVotes(group).stream().map(Vote::assumeCurrentDisk).toList();
+        Stream<Vote> predicted = group.confirmation.isPending() && !group.isRebuilding()
+                ? group.confirmation.listReportsOfListedDisks().stream().map(report -> Vote.predictVote(report, group))
+                : predictVotes(group).stream();
+        List<Vote> votes = predicted.map(Vote::assumeCurrentDisk).toList();
         return filterEligible(votes, group).stream().anyMatch(vote -> isMostAdvanced(vote, listVoters(votes)));
     }
 

@@ -29,6 +29,7 @@ public final class Group {
 
     public final int id;
     public final CompleteLogs completeLogs;
+    public final GroupConfirmation confirmation;
 
     /** The shards that the map places in this group. */
     final Set<Integer> shardIds = new TreeSet<>();
@@ -50,6 +51,7 @@ public final class Group {
         this.nodes = nodes;
         this.writer = writer;
         this.completeLogs = new CompleteLogs(this, metadataEpoch);
+        this.confirmation = new GroupConfirmation(this, metadataEpoch);
     }
 
     public Set<Integer> getShardIds() {
@@ -165,10 +167,6 @@ public final class Group {
 
     public boolean isRebuilding() {
         return stored.isRebuilding();
-    }
-
-    public GroupRecord.@Nullable Confirmation getConfirmation() {
-        return stored.confirmation();
     }
 
     public @Nullable Downtime getDowntime() {
@@ -325,7 +323,7 @@ public final class Group {
                 problems.add(nodeId + " has term=" + node.getHeartbeat().term() + ", expected " + getAllocatedTerm());
             }
         }
-        if (isAppointmentBlocked() && listNodes(Node::isActive).size() >= 2) {
+        if (isJoinBlocked() || (isAppointmentBlocked() && listNodes(Node::isActive).size() >= 2)) {
             problems.add(describeBlockedAppointment());
         }
         return String.join("; ", problems);
@@ -339,6 +337,11 @@ public final class Group {
                 && listNodes(node -> node.isActive() && node.isPrimaryOf(getAllocatedTerm()))
                         .isEmpty()
                 && !AppointmentRule.canAppoint(this);
+    }
+
+    /** Returns whether two members run, and cannot confirm the group without the third. */
+    private boolean isJoinBlocked() {
+        return confirmation.isPending() && !isRebuilding() && !isRecovering() && listNodes(Node::isRunning).size() >= 2;
     }
 
     private String describeBlockedAppointment() {

@@ -1,0 +1,107 @@
+package io.shardgate.coordinator.state;
+
+import io.shardgate.coordinator.metadata.GroupRecord.Confirmation;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.topology.LogPosition;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * No process joins a group until its members have confirmed the stored term and member list in the current metadata epoch, at whose start
+ * the metadata may be old. A joined process therefore knows every term in which its position has taken part, even if its disk is old. Two
+ * positions store each appointed term, so any two joined processes know the last one. See journal/group-confirmation.md.
+ */
+public final class GroupConfirmation {
+    private final Group group;
+    private final long metadataEpoch;
+
+    GroupConfirmation(Group group, long metadataEpoch) {
+        this.group = group;
+        this.metadataEpoch = metadataEpoch;
+    }
+
+    /** Returns whether joins must wait. A group without a term has nothing to confirm. */
+    public boolean isPending() {
+        return findConfirmedLogEnd() == null && group.getAllocatedTerm() > 0;
+    }
+
+    /** Call it after a member's heartbeat has repaired the term and the member list. */
+    public void evaluateReports() {
+        if (findConfirmedLogEnd() != null) {
+            return;
+        }
+        List<Heartbeat> reports = listReportsOfListedDisks();
+        List<Heartbeat> joinedReports = reports.stream().filter(this::isJoined).toList();
+        if (group.isRecovering()) {
+            storeConfirmation(new LogPosition(group.getAllocatedTerm(), 0));
+        } else if (reports.size() >= 2 && group.listNodes(Node::isRunning).size() == 3) {
+            // Both positions of the last term have reported, so one old disk cannot conceal it.
+            confirmReports(reports);
+        } else if (joinedReports.size() == 2) {
+            // An unverified log may have lost its entries of the term that its process was granted.
+            joinedReports.stream()
+                    .filter(report -> !CompleteLogs.isLogVerified(report))
+                    .forEach(report -> clearAppointmentBefore(report.term()));
+            confirmReports(joinedReports);
+        }
+    }
+
+    /** Confirms the group on an operator's assertion that no disk was restored, if the running members can then resume. */
+    public void acceptAssertion() {
+        if (isPending() && AppointmentRule.canResume(group)) {
+            confirmReports(listReportsOfListedDisks());
+        }
+    }
+
+    /** A new disk without the confirmed log may have been verified by a deposed primary. */
+    public boolean hasConfirmedLog(Heartbeat heartbeat) {
+        LogPosition confirmedLogEnd = findConfirmedLogEnd();
+        return confirmedLogEnd != null && getDurableLogEnd(heartbeat).compareTo(confirmedLogEnd) >= 0;
+    }
+
+    List<Heartbeat> listReportsOfListedDisks() {
+        return group.listNodes(node -> node.isRunning() && node.getRefusalReason().isEmpty()).stream()
+                .map(Node::getHeartbeat)
+                .filter(this::hasListedDisk)
+                .toList();
+    }
+
+    private void confirmReports(List<Heartbeat> reports) {
+        reports.forEach(report -> clearAppointmentBefore(report.lastTerm()));
+        reports.stream()
+                .map(GroupConfirmation::getDurableLogEnd)
+                .max(Comparator.naturalOrder())
+                .ifPresent(this::storeConfirmation);
+    }
+
+    /** The stored appointment and its exclusion prove nothing if {@code term} may have had a later one. */
+    private void clearAppointmentBefore(long term) {
+        if (term > group.getAppointedTerm()) {
+            group.updateRecord(stored -> stored.withAppointedTerm(0, 0, null));
+        }
+    }
+
+    private void storeConfirmation(LogPosition logEnd) {
+        group.updateRecord(stored -> stored.withConfirmation(new Confirmation(metadataEpoch, logEnd)));
+    }
+
+    private @Nullable LogPosition findConfirmedLogEnd() {
+        Confirmation confirmation = group.getRecord().confirmation();
+        return confirmation != null && confirmation.metadataEpoch() == metadataEpoch ? confirmation.logEnd() : null;
+    }
+
+    private boolean isJoined(Heartbeat heartbeat) {
+        return heartbeat.hasJoined() && group.getMembership().hasIncarnation(heartbeat.nodeId(), heartbeat.incarnation());
+    }
+
+    /** A position that was migrated from format 1 lists no disk. */
+    private boolean hasListedDisk(Heartbeat heartbeat) {
+        long listedDiskId = group.getMembership().getMember(heartbeat.nodeId()).diskId();
+        return listedDiskId == 0 ? !heartbeat.isBlank() || !group.isCreated() : listedDiskId == heartbeat.diskId();
+    }
+
+    private static LogPosition getDurableLogEnd(Heartbeat heartbeat) {
+        return new LogPosition(heartbeat.lastTerm(), heartbeat.durableIndex());
+    }
+}
