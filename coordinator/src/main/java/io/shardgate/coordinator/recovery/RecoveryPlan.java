@@ -133,8 +133,7 @@ final class RecoveryPlan {
     /** The log of an empty group from after a restored backup has undone writes. */
     private boolean hasKnownHistory(Answer answer, int shardId) {
         ShardView view = requireNonNull(answer.findView(shardId));
-        return view.route().generation()
-                        <= state.getShards().get(shardId).getRoute().generation()
+        return view.route().generation() <= state.getShard(shardId).getRoute().generation()
                 && state.recoveryRecords.listLostRanges(shardId).containsAll(view.lostRanges());
     }
 
@@ -151,7 +150,7 @@ final class RecoveryPlan {
     /** Returns the highest sequence of the shard that anyone knows of, in any history. */
     long findHighestSequence(int shardId) {
         return Stream.of(
-                        Stream.of(state.getShards().get(shardId).getSequence()),
+                        Stream.of(state.getShard(shardId).getSequence()),
                         listEarlierLostRanges(shardId, Long.MAX_VALUE).stream().map(SequenceRange::last),
                         streamViews(answers, shardId).map(ShardView::sequence),
                         answers.stream()
