@@ -52,7 +52,8 @@ class GroupConfirmationTest {
         excludeAsyncFollower();
         Map<String, byte[]> oldMetadata = copyMetadata();
         Fault partition = isolateHost(syncFollower);
-        StorageHost clone = scenario.startDuplicate(asyncFollower, asyncFollower.getImage().createCopy(), false);
+        StorageHost clone =
+                scenario.startDuplicate(asyncFollower, asyncFollower.getImage().createCopy(), false);
         scenario.submitDeposit();
 
         stopCoordinatorsAndRouters();

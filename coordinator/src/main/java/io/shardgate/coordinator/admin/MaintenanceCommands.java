@@ -109,7 +109,7 @@ public final class MaintenanceCommands {
 
     private static boolean hasJoiningMember(Group group) {
         return !group.isRebuilding()
- && !group.confirmation.isPending()
+                && !group.confirmation.isPending()
                 && !group.listNodes(node ->
                                 node.isRunning() && node.getRefusalReason().isEmpty() && !node.isActive())
                         .isEmpty();

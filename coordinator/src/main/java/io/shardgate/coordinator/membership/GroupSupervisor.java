@@ -421,7 +421,10 @@ public final class GroupSupervisor {
         return context.getMillis() < ROUTER_DISCOVERY_MILLIS
                 && group.getShardReports() == null
                 && !group.isRecovering()
-                && group.listNodes(node -> node.isActive() && !node.getHeartbeat().isBlank()).size() < 3
+                && group.listNodes(node ->
+                                        node.isActive() && !node.getHeartbeat().isBlank())
+                                .size()
+                        < 3
                 && group.completeLogs.countActiveMembers() == 1;
     }
 

@@ -323,7 +323,8 @@ public final class Group {
                 problems.add(nodeId + " has term=" + node.getHeartbeat().term() + ", expected " + getAllocatedTerm());
             }
         }
-        if (isJoinBlocked() || (isAppointmentBlocked() && listNodes(Node::isActive).size() >= 2)) {
+        if (isJoinBlocked()
+                || (isAppointmentBlocked() && listNodes(Node::isActive).size() >= 2)) {
             problems.add(describeBlockedAppointment());
         }
         return String.join("; ", problems);
@@ -341,7 +342,10 @@ public final class Group {
 
     /** Returns whether two members run, and cannot confirm the group without the third. */
     private boolean isJoinBlocked() {
-        return confirmation.isPending() && !isRebuilding() && !isRecovering() && listNodes(Node::isRunning).size() >= 2;
+        return confirmation.isPending()
+                && !isRebuilding()
+                && !isRecovering()
+                && listNodes(Node::isRunning).size() >= 2;
     }
 
     private String describeBlockedAppointment() {

@@ -61,7 +61,9 @@ public final class GroupConfirmation {
     }
 
     List<Heartbeat> listReportsOfListedDisks() {
-        return group.listNodes(node -> node.isRunning() && node.getRefusalReason().isEmpty()).stream()
+        return group
+                .listNodes(node -> node.isRunning() && node.getRefusalReason().isEmpty())
+                .stream()
                 .map(Node::getHeartbeat)
                 .filter(this::hasListedDisk)
                 .toList();
@@ -92,7 +94,8 @@ public final class GroupConfirmation {
     }
 
     private boolean isJoined(Heartbeat heartbeat) {
-        return heartbeat.hasJoined() && group.getMembership().hasIncarnation(heartbeat.nodeId(), heartbeat.incarnation());
+        return heartbeat.hasJoined()
+                && group.getMembership().hasIncarnation(heartbeat.nodeId(), heartbeat.incarnation());
     }
 
     /** A position that was migrated from format 1 lists no disk. */
