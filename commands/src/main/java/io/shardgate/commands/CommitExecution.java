@@ -175,7 +175,7 @@ final class CommitExecution {
     /** A deposed primary may never have had the intent. It cannot commit this change, so it does not acknowledge the resolution. */
     private int confirmAbsence(long prepareSequence) {
         TransactionRows.saveMarker(rows);
-        return rows.getLostHistory().hasLossAfter(prepareSequence)
+        return rows.getLostHistory().isWriteLost(prepareSequence)
                 ? CommitCommands.POSSIBLY_LOST
                 : CommitCommands.NO_INTENT;
     }

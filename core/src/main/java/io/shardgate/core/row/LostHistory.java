@@ -17,6 +17,11 @@ public interface LostHistory {
     /** Returns whether a write at or after {@code sequence} may be lost. */
     boolean hasLossAfter(long sequence);
 
-    /** Returns the key version that clients see. It is {@code storedVersion} unless a lost write may have had that too. */
+    /** Returns whether the write at {@code sequence} may be lost. */
+default boolean isWriteLost(long sequence) {
+return false;
+}
+
+/** Returns the key version that clients see. It is {@code storedVersion} unless a lost write may have had that too. */
     long translateVersion(long storedVersion);
 }

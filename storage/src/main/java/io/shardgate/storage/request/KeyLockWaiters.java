@@ -67,6 +67,7 @@ final class KeyLockWaiters {
                         lockId -> new WaitQueue(lockId, lock, context.getNanoTime(), new ArrayList<>()))
                 .waiters;
         waitCounter.accept(1);
+call.wasBlocked = true;
         long rank = call.isWrite() ? call.getWriteRequest().getWaitRank() : 0;
         int index = waiters.size();
         while (index > 0 && waiters.get(index - 1).rank > rank) {
@@ -86,7 +87,14 @@ responder.sendRefusal(evicted, RefusalReason.LOCKED);
         requestRelease();
     }
 
-    /** Reports that a lock may have been released. */
+    /** Reports an executed write. The waiters of a lock that it has released precede the later arrivals. */
+void handleWrite(StorageRequest call) {
+if (!queuesByLockId.isEmpty() && call.getWriteRequest().isResolution()) {
+releaseWaiters(false);
+}
+}
+
+/** Reports that a lock may have been released. */
     void requestRelease() {
         if (!queuesByLockId.isEmpty()) {
             releaseTask.deferRun();

@@ -362,7 +362,7 @@ public final class RequestHandler {
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
             serving.writes().executeWrite(call, shard);
-            lockWaiters.requestRelease();
+lockWaiters.handleWrite(call);
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();

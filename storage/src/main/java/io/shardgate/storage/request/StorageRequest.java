@@ -55,7 +55,10 @@ public final class StorageRequest {
     /** A move's throttle has admitted the write. */
     boolean isAdmitted;
 
-    /** The sequence up to which a read must see the writes. Its first execution sets it, so no later lock can block it. */
+    /** Whether the lock of a transaction has blocked the request. */
+boolean wasBlocked;
+
+/** The sequence up to which a read must see the writes. Its first execution sets it, so no later lock can block it. */
     long requiredSequence = DataMessage.NO_SEQUENCE;
 
     /** The shard's {@link DataMessage.DataReply#transactionSequence} when the request was executed. */
