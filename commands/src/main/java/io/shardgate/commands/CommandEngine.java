@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import java.util.function.IntPredicate;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -60,7 +61,10 @@ public final class CommandEngine {
         this.limits = limits;
     }
 
-    public ReadResult executeRead(RecordReader reader, byte[][] arguments) {
+    public ReadResult executeRead(RecordReader reader, byte[][] arguments) { return executeRead(reader, arguments, ExecutionContext.WITHOUT_TIME); }
+
+/** The read also returns expired keys, so the caller must check {@link ReadResult#deadlines}. */
+public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
@@ -71,9 +75,9 @@ public final class CommandEngine {
         if (command.type() == CommandType.GETREPLY) {
             return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
         }
-        CommandExecution execution = new CommandExecution(createKeyspace(rows, ExecutionContext.WITHOUT_TIME));
-        byte[] reply = execution.executeCommand(command);
-        return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount());
+        Keyspace keyspace = createKeyspace(rows, context);
+CommandExecution execution = new CommandExecution(keyspace); byte[] reply = execution.executeCommand(command);
+        return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount(), keyspace.getObservedDeadlines());
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
@@ -112,7 +116,13 @@ public final class CommandEngine {
         return Format1Conversion.convertNextRows(reader, limits, cursor, maxBytes);
     }
 
-    /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
+    /** Returns the deletion of up to {@code maxKeyCount} keys that have expired at {@code timeMillis}, from the index row {@code fromRowKey} on. */
+public ExpirySweep sweepExpiredKeys(RecordReader reader, long timeMillis, byte[] fromRowKey, int maxKeyCount, IntPredicate isOwnSlot) {
+ Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), new ExecutionContext(timeMillis, 0));
+ return ExpirySweep.deleteNextKeys(keyspace, fromRowKey, maxKeyCount, isOwnSlot);
+}
+
+/** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
         Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
         KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
@@ -142,7 +152,7 @@ public final class CommandEngine {
     }
 
     private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
-        return new ExecutionContext(time.timeMillis(), Arrays.hashCode(request.requestId));
+        return new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), Arrays.hashCode(request.requestId));
     }
 
     private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) {
@@ -157,8 +167,7 @@ public final class CommandEngine {
         try {
             DataCommand command = request.getCommand();
             if (command.type() == CommandType.CANCELREQUEST) {
-                reply = cancelRequest(rows, request, time);
-            } else {
+                reply = cancelRequest(rows, request, time); } else if (command.type() == CommandType.SHARDEXPIRE) { reply = execution.executeCommand(command); } else {
                 Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
                 if (lookup.storedRecord() != null) {
                     return answerDuplicate(lookup.storedRecord(), request);

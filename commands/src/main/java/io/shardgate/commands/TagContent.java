@@ -42,11 +42,11 @@ public final class TagContent {
     private static KeyChange readValue(Keyspace keyspace, KeyEntry entry) {
         if (!entry.isHash()) {
             return new KeyChange.StringValue(
-                    entry.key(), StoredString.joinChunks(StoredString.loadChunks(keyspace, entry)));
+                    entry.key(), StoredString.loadValue(keyspace, entry), entry.getDeadlineMillis());
         }
         List<Field> fields = new ArrayList<>();
         new StoredHash(keyspace, entry).visitFields((name, value) -> fields.add(Field.createValue(name, value.get())));
         fields.sort(Comparator.comparing(Field::name, Arrays::compareUnsigned));
-        return new KeyChange.HashFields(entry.key(), true, fields);
+        return new KeyChange.HashFields(entry.key(), true, fields, entry.getDeadlineMillis());
     }
 }

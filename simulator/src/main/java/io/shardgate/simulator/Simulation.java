@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.workload.ExpiringKeys;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -125,7 +126,9 @@ public final class Simulation {
 
         long durationNanos = random.nextLogUniform(2000 * MILLISECOND, 12 * SECOND);
         workload.startLoad(durationNanos / OPERATION_COUNT, OPERATION_COUNT);
-        staleRouter.startProcess();
+        ExpiringKeys expiringKeys = new ExpiringKeys(cluster, players);
+if (Math.floorMod(seed, 2) == 0) { expiringKeys.startLoad(durationNanos); }
+staleRouter.startProcess();
         faults.startInjection();
         moves.startMoves();
         RandomPools.scheduleCommands(cluster, regions);
@@ -136,6 +139,7 @@ public final class Simulation {
         faults.recoverBlockedGroups();
         moves.stopMoves();
         workload.stopLoad();
+expiringKeys.stopLoad();
         staleRouter.killProcess();
         cluster.waitUntilResolved(() -> cluster.getAdmin().hasRunningCommand()
                 ? Optional.of("an administrative command has not ended")
@@ -144,6 +148,7 @@ public final class Simulation {
         RandomPools.waitUntilAdded(cluster);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
+expiringKeys.checkFinalState();
         ConvergenceChecker.waitUntilConverged(cluster);
         backup.ifPresent(RandomBackup::checkRecovery);
     }

@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.commands.keyspace.KeyHead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -52,7 +53,13 @@ final class LiveTag {
                 case KeyChange.Deletion _ -> addStep(arguments, "DEL", change.key(), List.of());
                 case KeyChange.StringValue string -> addStep(arguments, "SET", change.key(), List.of(string.value()));
                 case KeyChange.HashFields hash -> addHashSteps(arguments, hash);
-            }
+case KeyChange.Deadline _ -> {} }
+KeyChange present = values.get(change.key());
+if (change.deadlineMillis() != KeyHead.NO_DEADLINE) {
+ addStep(arguments, "PEXPIREAT", change.key(), List.of(encodeText(Long.toString(change.deadlineMillis()))));
+} else if (present != null && present.deadlineMillis() != KeyHead.NO_DEADLINE) {
+ addStep(arguments, "PERSIST", change.key(), List.of());
+}
         }
         return session.executeCommand(Command.createCommand(arguments.toArray(byte[][]::new), reply -> {
             reply.readElementCount();
@@ -62,7 +69,7 @@ final class LiveTag {
 
     private static @Nullable KeyChange compareValues(@Nullable KeyChange present, KeyChange target) {
         if (present instanceof KeyChange.StringValue first && target instanceof KeyChange.StringValue second) {
-            return Arrays.equals(first.value(), second.value()) ? null : target;
+            return Arrays.equals(first.value(), second.value()) ? compareDeadlines(first, second) : target;
         } else if (present instanceof KeyChange.HashFields first && target instanceof KeyChange.HashFields second) {
             NavigableMap<byte[], Field> formerFields = new TreeMap<>(Arrays::compareUnsigned);
             first.fields().forEach(field -> formerFields.put(field.name(), field));
@@ -74,15 +81,18 @@ final class LiveTag {
                 }
             }
             formerFields.keySet().forEach(name -> changes.put(name, Field.createDeletion(name)));
-            return changes.isEmpty()
-                    ? null
-                    : new KeyChange.HashFields(target.key(), false, List.copyOf(changes.values()));
+            return changes.isEmpty() ? compareDeadlines(first, second)
+                    : new KeyChange.HashFields(target.key(), false, List.copyOf(changes.values()), target.deadlineMillis());
         }
         return target;
     }
 
-    private void readKey(byte[] key) {
+    private static @Nullable KeyChange compareDeadlines(KeyChange present, KeyChange target) {
+return present.deadlineMillis() == target.deadlineMillis() ? null : new KeyChange.Deadline(target.key(), target.deadlineMillis()); }
+
+private void readKey(byte[] key) {
         versions.put(key, executeRead(RespReplyParser::readInteger, "KEYVERSION", key));
+long deadlineMillis = Math.max(KeyHead.NO_DEADLINE, executeRead(RespReplyParser::readInteger, "PEXPIRETIME", key));
         if (executeRead(RespReplyParser::readString, "TYPE", key).equals("hash")) {
             List<byte[]> strings = executeRead(LiveTag::readStrings, "HGETALL", key);
             values.put(
@@ -93,10 +103,9 @@ final class LiveTag {
                             IntStream.range(0, strings.size() / 2)
                                     .mapToObj(index ->
                                             Field.createValue(strings.get(2 * index), strings.get(2 * index + 1)))
-                                    .toList()));
-        } else {
+                                    .toList(), deadlineMillis)); } else {
             executeRead(reply -> Optional.ofNullable(reply.readBytes()), "GET", key)
-                    .ifPresent(value -> values.put(key, new KeyChange.StringValue(key, value)));
+                    .ifPresent(value -> values.put(key, new KeyChange.StringValue(key, value, deadlineMillis)));
         }
     }
 

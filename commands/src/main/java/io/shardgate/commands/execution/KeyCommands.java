@@ -48,7 +48,8 @@ final class KeyCommands {
                 }
                 reply.writeInteger(version);
             }
-            case SHARDWATCH -> {
+            case SHARDEXPIRE -> { command.getKeys().forEach(keyspace::loadKey); reply.writeOk(); }
+case SHARDWATCH -> {
                 keyspace.observeShard();
                 reply.writeInteger(keyspace.getRows().getSequence());
             }

@@ -1,13 +1,15 @@
 package io.shardgate.commands.idempotency;
 
 /**
- * What a primary knows about the present Unix time when it judges the time in a request ID.
+ * What a primary knows about the present Unix time when it judges a request ID or a deadline.
  *
  * @param timeMillis the best estimate, between {@code earliestMillis} and {@code latestMillis}
  * @param isCertain whether no short error of the clocks can have affected {@code timeMillis}
+ * @param expiryMillis the time with which the deadlines of keys are compared, or 0 if no key may expire
+ * @param deadlineBaseMillis the start of a relative deadline, or 0 below the format level of expiry
  */
-public record TimeBounds(long timeMillis, long earliestMillis, long latestMillis, boolean isCertain) {
+public record TimeBounds(long timeMillis, long earliestMillis, long latestMillis, boolean isCertain, long expiryMillis, long deadlineBaseMillis) {
     public static TimeBounds createExact(long timeMillis) {
-        return new TimeBounds(timeMillis, timeMillis, timeMillis, true);
+        return new TimeBounds(timeMillis, timeMillis, timeMillis, true, timeMillis, timeMillis);
     }
 }

@@ -35,7 +35,9 @@ public final class ChangeDecoder {
         KeyHead head;
 
         boolean isWhole;
-    }
+
+/** Whether a change has replaced the row of the head. */
+boolean isReplaced; }
 
     /** {@code earlierChunks} returns the row of a chunk that was logged before the first decoded entry. */
     public ChangeDecoder(UnaryOperator<byte[]> earlierChunks) {
@@ -83,6 +85,7 @@ public final class ChangeDecoder {
         }
         KeyHead head = KeyHead.decodeHeader(FieldRecord.foldRow(change.value()));
         changed.head = head;
+changed.isReplaced |= change.kind() != RowChange.Kind.APPEND;
         if (head.encoding() == KeyHead.Encoding.PAGED_HASH) {
             byte[] prefix = PagedFields.createPagePrefix(head, RowTables.getTagPrefix(change.key()));
             Predicate<RowChange> isOwnPage = page -> page.isWithin(prefix, RowTables.createPrefixEnd(prefix));
@@ -100,9 +103,10 @@ public final class ChangeDecoder {
     }
 
     private KeyChange describeValue(byte[] key, KeyHead head, ChangedKey changed) {
-        return switch (head.encoding()) {
-            case INLINE_STRING -> new KeyChange.StringValue(key, head.payload());
-            case CHUNKED_STRING -> new KeyChange.StringValue(key, takeLongValue(head.payload()));
+        if (!changed.isReplaced && changed.fields.isEmpty()) { return new KeyChange.Deadline(key, head.deadlineMillis()); }
+return switch (head.encoding()) {
+            case INLINE_STRING -> new KeyChange.StringValue(key, head.payload(), head.deadlineMillis());
+            case CHUNKED_STRING -> new KeyChange.StringValue(key, takeLongValue(head.payload()), head.deadlineMillis());
             case INLINE_HASH, PAGED_HASH ->
                 new KeyChange.HashFields(
                         key,
@@ -111,8 +115,7 @@ public final class ChangeDecoder {
                                 .filter(field -> !changed.isWhole || field.kind() != Field.Kind.DELETION)
                                 .map(field -> field.kind() == Field.Kind.REFERENCE
                                         ? Field.createValue(field.name(), takeLongValue(field.value()))
-                                        : field)
-                                .toList());
+                                        : field).toList(), head.deadlineMillis());
         };
     }
 

@@ -7,14 +7,20 @@ import java.util.List;
 public sealed interface KeyChange {
     byte[] key();
 
-    record Deletion(byte[] key) implements KeyChange {}
+/** Returns the deadline that the key has afterwards, or {@link KeyHead#NO_DEADLINE}. */
+default long deadlineMillis() { return KeyHead.NO_DEADLINE; }
 
-    record StringValue(byte[] key, byte[] value) implements KeyChange {}
+record Deletion(byte[] key) implements KeyChange {}
+
+/** The key keeps its value. */
+record Deadline(byte[] key, long deadlineMillis) implements KeyChange {}
+
+record StringValue(byte[] key, byte[] value, long deadlineMillis) implements KeyChange {}
 
     /**
      * Values and deletions of fields, in the order of their names.
      *
      * @param isWhole the key has no other fields, whatever it held before
      */
-    record HashFields(byte[] key, boolean isWhole, List<Field> fields) implements KeyChange {}
+    record HashFields(byte[] key, boolean isWhole, List<Field> fields, long deadlineMillis) implements KeyChange {}
 }

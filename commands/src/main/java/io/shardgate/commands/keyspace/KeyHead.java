@@ -7,17 +7,22 @@ import java.nio.ByteBuffer;
 
 /**
  * The header of the row that every existing key has, and that every write to the key logs: the encoding's code, a byte of
- * flags, the version in 8 bytes, and a payload that depends on the encoding. A further type needs a code, and an expiry time a flag.
+ * flags, the version in 8 bytes, the deadline in 8 bytes if its flag is set, and a payload that depends on the encoding.
  *
  * @param version the sequence of the last write
  * @param hasFormerRows whether some of the value is still in the {@link FormerLayout}
+ * @param deadlineMillis the Unix time after which the key expires, or {@link #NO_DEADLINE}
  */
-public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] payload) {
+public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] payload, long deadlineMillis) {
+public static final long NO_DEADLINE = 0;
     static final byte[] NO_BYTES = {};
 
     private static final int VERSION_OFFSET = 2;
     private static final int PAYLOAD_OFFSET = VERSION_OFFSET + Long.BYTES;
     private static final byte FORMER_ROWS_FLAG = 1;
+private static final byte DEADLINE_FLAG = 2;
+
+public KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] payload) { this(encoding, version, hasFormerRows, payload, NO_DEADLINE); }
 
     /** Where the value is. */
     public enum Encoding {
@@ -68,14 +73,15 @@ public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, by
     static KeyHead decodeHeader(FieldRecord record) {
         ByteBuffer bytes = record.bytes();
         int start = FieldRecord.HEADER_OFFSET;
-        int payloadBytes = record.getBodyStart() - start - PAYLOAD_OFFSET;
+        boolean hasDeadline = (bytes.get(start + 1) & DEADLINE_FLAG) != 0;
+int payloadStart = start + PAYLOAD_OFFSET + (hasDeadline ? Long.BYTES : 0);
+int payloadBytes = record.getBodyStart() - payloadStart;
         byte[] payload = payloadBytes == 0 ? NO_BYTES : new byte[payloadBytes];
-        bytes.get(start + PAYLOAD_OFFSET, payload);
+        bytes.get(payloadStart, payload);
         return new KeyHead(
                 Encoding.fromCode(bytes.get(start)),
                 bytes.getLong(start + VERSION_OFFSET),
-                (bytes.get(start + 1) & FORMER_ROWS_FLAG) != 0,
-                payload);
+                (bytes.get(start + 1) & FORMER_ROWS_FLAG) != 0, payload, hasDeadline ? bytes.getLong(start + PAYLOAD_OFFSET) : NO_DEADLINE);
     }
 
     /** Returns the encoding of a stored head. No appended fragment changes it, so the first header tells it. */
@@ -97,11 +103,9 @@ public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, by
     }
 
     public byte[] encodeHeader() {
-        return ByteBuffer.allocate(PAYLOAD_OFFSET + payload.length)
-                .put(encoding.code)
-                .put(hasFormerRows ? FORMER_ROWS_FLAG : 0)
-                .putLong(version)
-                .put(payload)
-                .array();
+        boolean hasDeadline = deadlineMillis != NO_DEADLINE;
+ByteBuffer header = ByteBuffer.allocate(PAYLOAD_OFFSET + (hasDeadline ? Long.BYTES : 0) + payload.length).put(encoding.code).put((byte) ((hasFormerRows ? FORMER_ROWS_FLAG : 0) | (hasDeadline ? DEADLINE_FLAG : 0))).putLong(version);
+if (hasDeadline) { header.putLong(deadlineMillis); }
+return header.put(payload).array();
     }
 }

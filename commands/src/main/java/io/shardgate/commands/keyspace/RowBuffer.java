@@ -1,5 +1,6 @@
 package io.shardgate.commands.keyspace;
 
+import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.MergingVisitor;
@@ -150,7 +151,13 @@ public final class RowBuffer implements RecordReader {
         budget.checkReplySize(0);
     }
 
-    /** The range must not be read or written afterwards. */
+    /** Replaces the header of a stored head, and keeps its fields. */
+void appendHeader(byte[] headKey, byte[] header) {
+ addChange(new RowChange(Kind.APPEND, headKey, FieldRows.encodeFragment(header, List.of())), Limits.ROW_OVERHEAD_BYTES + (long) headKey.length + header.length, false);
+ budget.checkReplySize(0);
+}
+
+/** The range must not be read or written afterwards. */
     public void discardRange(byte[] fromKey, byte[] toKey) {
         Entry entry = new Entry(new RowChange(Kind.DISCARD_RANGE, fromKey, toKey), null, toKey.length, false);
         entries.add(entry);

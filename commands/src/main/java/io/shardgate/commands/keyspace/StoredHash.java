@@ -89,9 +89,10 @@ public final class StoredHash {
         if (pagedFields != null) {
             pagedFields.finishConversion(lastFields);
         }
-        isModified = true;
-        saveChanges();
-    }
+        saveHead(); }
+
+/** Saves the hash even if no field has changed. */
+void saveHead() { isModified = true; saveChanges(); }
 
     /** Ends a command that called {@link #putField} or {@link #removeField}. A hash without fields is deleted. */
     public void saveChanges() {

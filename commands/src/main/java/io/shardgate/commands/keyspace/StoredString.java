@@ -23,7 +23,10 @@ public final class StoredString {
                 : LongValue.decodeReference(head.payload()).loadChunks(keyspace.getRows());
     }
 
-    public static byte[] joinChunks(List<ByteBuffer> chunks) {
+    /** Returns the value of an existing string. */
+public static byte[] loadValue(Keyspace keyspace, KeyEntry entry) { return joinChunks(loadChunks(keyspace, entry)); }
+
+public static byte[] joinChunks(List<ByteBuffer> chunks) {
         byte[] value = new byte[computeLength(chunks)];
         int offset = 0;
         for (ByteBuffer chunk : chunks) {
@@ -41,19 +44,22 @@ public final class StoredString {
         return length;
     }
 
-    /** Replaces the key's value, of any type. */
-    public static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value) {
+    /** Replaces the key's value, of any type, and keeps its deadline. */
+public static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value) { saveValue(keyspace, entry, value, entry.getDeadlineMillis()); }
+
+public static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value, long deadlineMillis) {
+DeadlineIndex.updateRow(keyspace.getRows(), entry, deadlineMillis);
         keyspace.freeValue(entry);
         byte[] header;
         if (value.length <= keyspace.getLimits().getMaxInlineStringBytes()) {
-            header = keyspace.encodeHeader(entry, Encoding.INLINE_STRING, false, value);
+            header = keyspace.encodeHeader(entry, Encoding.INLINE_STRING, false, value, deadlineMillis);
         } else {
             LongValue reference = keyspace.claimLoggedValue(value);
             if (reference == null) {
                 byte[] keyPrefix = keyspace.allocateObjectId().createKeyPrefix(RowTables.CHUNKS, entry.getTagPrefix());
                 reference = keyspace.saveLongValue(keyPrefix, value);
             }
-            header = keyspace.encodeHeader(entry, Encoding.CHUNKED_STRING, false, reference.encodeReference());
+            header = keyspace.encodeHeader(entry, Encoding.CHUNKED_STRING, false, reference.encodeReference(), deadlineMillis);
         }
         keyspace.getRows().putRow(entry.headKey(), FieldRows.encodeFragment(header, List.of()));
     }

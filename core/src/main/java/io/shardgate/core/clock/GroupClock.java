@@ -53,7 +53,10 @@ public final class GroupClock {
         return cachedTime;
     }
 
-    private List<ClockReading> listReadings(long nowNanos) {
+    /** Returns how long ago the last result of {@link #getTime} was computed. */
+public long getTimeAgeMillis() { return Math.floorDiv(environment.getNanoTime(), 1_000_000) - Math.floorDiv(cachedNanos, 1_000_000); }
+
+private List<ClockReading> listReadings(long nowNanos) {
         List<ClockReading> readings = new ArrayList<>(List.of(localClock.getReading()));
         for (RemoteClock follower : clocksByFollowerId.values()) {
             ClockReading reading = follower.findReading(nowNanos);

@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
  * @param confirmedMillis a time that two confirmed clocks have passed, or 0. Neither one wrong clock nor a short error of
  *     all clocks advances it, so irreversible decisions use it.
  * @param isAgreed whether the process clocks and wall clocks of two confirmed members show about {@code timeMillis}
+ * @param clockCount the number of reachable members, the primary included
  */
 public record GroupTime(
         long timeMillis,
@@ -24,7 +25,7 @@ public record GroupTime(
         long earliestMillis,
         long latestMillis,
         long confirmedMillis,
-        boolean isAgreed) {
+        boolean isAgreed, int clockCount) {
     private static final long MAX_AGREED_SKEW_MILLIS = 60_000;
 
     /** {@code readings} has at least one element, and all are of the same instant. */
@@ -51,7 +52,7 @@ public record GroupTime(
                         ? 0
                         : sortTimes(confirmed, ClockReading::getEarlierMillis)[confirmed.size() - 2]
                                 - ProcessClock.MAX_SLEWED_MILLIS,
-                confirmedAgreeingCount >= 2);
+                confirmedAgreeingCount >= 2, readings.size());
     }
 
     private static boolean isNear(ClockReading reading, long timeMillis) {

@@ -1,5 +1,6 @@
 package io.shardgate.protocol.command;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.Limits;
@@ -36,7 +37,13 @@ public final class Arguments {
         return true;
     }
 
-    /** Parses a canonical signed 64-bit decimal, or throws {@link #NOT_INTEGER_ERROR}. */
+    /** Returns the element of {@code keywords} whose name is {@code argument}, in any case. */
+public static <T extends Enum<T>> @Nullable T findKeyword(byte[] argument, T[] keywords) {
+ for (T keyword : keywords) { if (isKeyword(argument, keyword.name())) { return keyword; } }
+ return null;
+}
+
+/** Parses a canonical signed 64-bit decimal, or throws {@link #NOT_INTEGER_ERROR}. */
     public static long parseInteger(byte[] text) {
         return parseInteger(text, NOT_INTEGER_ERROR);
     }

@@ -83,6 +83,9 @@ public final class CommandTable {
             case HINCRBY -> Arguments.parseInteger(arguments[3]);
             case INCRBY, DECRBY, REQUIREVERSION, WATCHED -> Arguments.parseInteger(arguments[2]);
             case SET -> SetOptions.parseOptions(arguments);
+case SETEX, PSETEX -> SetOptions.parseTimeArgument(command.type(), arguments);
+case GETEX -> SetOptions.parseOptions(command.type(), arguments, 2);
+case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT -> ExpireOptions.parseOptions(command.type(), arguments);
             case HSCAN -> ScanCursors.parseCursor(arguments[2]);
             case SCAN -> {
                 ScanCursors.parseKeyCursor(arguments[1]);
@@ -124,7 +127,7 @@ public final class CommandTable {
         if (isWrite && slot == DataCommand.MULTIPLE_SLOTS) {
             throw new CommandException(CROSS_SLOT_ERROR);
         }
-        return new DataCommand(type, arguments, slot, isWrite, List.of());
+        return new DataCommand(type, arguments, slot, isWrite || type == CommandType.SHARDEXPIRE, List.of());
     }
 
     private static DataCommand parseTransaction(CommandType type, byte[][] arguments) {

@@ -31,7 +31,8 @@ class CommandTableTest {
             REQUIRE k f EXISTS | ERR unknown command 'REQUIRE'
             HSET k f v g | ERR wrong number of arguments for 'hset' command
             SET k v NX XX | ERR syntax error
-            SET k v EX 10 | ERR syntax error: keys do not expire
+            SET k v EX 10 KEEPTTL | ERR syntax error
+            SET k v EX 0 | ERR invalid expire time in 'set' command
             SCAN 18446744073709551616 | ERR invalid cursor
             SCAN 0 COUNT 0 | ERR syntax error
             DEL a b | CROSSSLOT

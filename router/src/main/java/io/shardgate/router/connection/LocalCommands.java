@@ -20,7 +20,10 @@ final class LocalCommands {
         return arguments.length == 1 ? PONG : encodeBulkString(arguments[1]);
     }
 
-    static byte[] executeSelect(byte[][] arguments) {
+    static byte[] encodeTime(long timeMillis) {
+return new RespWriter().writeArrayHeader(2).writeBulkString(Long.toString(timeMillis / 1_000)).writeBulkString(Long.toString(timeMillis % 1_000 * 1_000)).toByteArray(); }
+
+static byte[] executeSelect(byte[][] arguments) {
         return Arguments.parseInteger(arguments[1]) == 0
                 ? RespValues.OK
                 : RespWriter.encodeError("ERR DB index is out of range");

@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.commands.keyspace.ExecutionContext;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
@@ -42,6 +43,7 @@ final class ReadExecutor {
     private final Responder responder;
     private final RoleManager roles;
     private final WorkerQueues workers;
+private final ExpiredReads expiredReads;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
@@ -49,7 +51,7 @@ final class ReadExecutor {
     private final LongConsumer workerReadCounter;
 
     ReadExecutor(
-            NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers) {
+            NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers, ExpiredReads expiredReads) { this.expiredReads = expiredReads;
         this.environment = context.environment();
         this.workers = workers;
         this.slowResults = new SlowReadResults(environment);
@@ -140,7 +142,7 @@ final class ReadExecutor {
                         ? MAX_DECODED_READ_BYTES
                         : StoreView.MAX_PLAYER_BYTES;
         try {
-            ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments);
+            ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments, expiredReads.createContext(call));
             sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
@@ -198,7 +200,8 @@ final class ReadExecutor {
             view.enablePrefetching(miss);
         }
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
-        view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments), result -> {
+        ExecutionContext context = expiredReads.createContext(call);
+view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, context), result -> {
             if (result.isPresent()) {
                 // The reply of a watch is the sequence itself, which changes without its rows.
                 if (!isCommand(arguments, "SHARDWATCH")) {
@@ -225,8 +228,8 @@ final class ReadExecutor {
     }
 
     private void sendResult(
-            StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
-        readCounter.accept(1);
+            StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) { if (expiredReads.interceptResult(call, result)) { releaseDuplicates(call, replica, sequence, null); return; }
+readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);
         }

@@ -60,6 +60,7 @@ public final class RequestHandler {
     private final WriteContext writeContext;
     private final PendingReplies pendingReplies;
     private final ReadExecutor reads;
+private final ExpiredReads expiredReads;
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
@@ -115,7 +116,8 @@ public final class RequestHandler {
         this.pendingReplies =
                 new PendingReplies(responder, plainWrites, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
-        this.reads = new ReadExecutor(context, engine, responder, roles, workers);
+        this.expiredReads = new ExpiredReads(context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
+this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads);
     }
 
     public void handleRequest(Peer router, DataRequest request) {
@@ -162,13 +164,15 @@ public final class RequestHandler {
 
     public void startServing(Primary primary, ShardAccess access) {
         serving = new Serving(primary, new WriteExecutor(writeContext, data, primary, pendingReplies), access);
+expiredReads.setClock(serving.writes().getExpiryClock());
         heldCalls.requestRetry();
     }
 
     public void stopServing() {
         pendingReplies.refuseReplies();
         serving = null;
-        isHoldingWrites = false;
+expiredReads.setClock(null);
+isHoldingWrites = false;
     }
 
     /**

@@ -13,13 +13,14 @@ import io.shardgate.storage.runtime.NodeContext;
 final class RequestIdClock {
     private final NodeContext context;
     private final GroupClock groupClock;
+private final ExpiryClock expiryClock;
 
     /** The time of the router that sent the last write, or 0 before the first write. */
     private long lastRouterMillis;
 
     private long lastWriteUptimeMillis;
 
-    RequestIdClock(NodeContext context, GroupClock groupClock) {
+    RequestIdClock(NodeContext context, GroupClock groupClock, ExpiryClock expiryClock) { this.expiryClock = expiryClock;
         this.context = context;
         this.groupClock = groupClock;
     }
@@ -40,8 +41,7 @@ final class RequestIdClock {
         return new TimeBounds(
                 group.timeMillis(),
                 Math.min(Math.max(group.earliestMillis(), group.confirmedMillis()), routerMillis),
-                group.isAgreed() ? group.timeMillis() : Math.max(latestMillis, routerMillis),
-                group.isAgreed());
+                group.isAgreed() ? group.timeMillis() : Math.max(latestMillis, routerMillis), group.isAgreed(), expiryClock.getExpiryMillis(), expiryClock.computeDeadlineBase(call.request.routerTimeMillis()));
     }
 
     /** Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. */

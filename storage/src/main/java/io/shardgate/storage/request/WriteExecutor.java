@@ -28,6 +28,8 @@ final class WriteExecutor {
     private final PendingReplies pendingReplies;
     private final WriteAppender appender;
     private final RequestIdClock clock;
+private final ExpiryClock expiryClock;
+private final ExpirySweeper sweeper;
     /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
     private final Set<WriteOperation> chunkOwners = new LinkedHashSet<>();
 
@@ -38,7 +40,9 @@ final class WriteExecutor {
         this.data = data;
         this.pendingReplies = pendingReplies;
         appender = new WriteAppender(primary, context.metrics(), context.node().space());
-        clock = new RequestIdClock(context.node(), primary.getGroupClock());
+        expiryClock = new ExpiryClock(primary.getGroupClock(), data.state());
+clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
+sweeper = new ExpirySweeper(context, data, appender, expiryClock);
         maintenance = new ShardMaintenance(context, data.replicas(), appender);
     }
 
@@ -92,7 +96,7 @@ final class WriteExecutor {
         }
     }
 
-    /** Frees the shard's expired request records and unused chunks, and converts its keys, while {@code isWritable} holds. */
+    /** Frees the shard's expired keys, request records and unused chunks, and converts its keys, while {@code isWritable} holds. */
     void maintainShard(ShardState shard, BooleanSupplier isWritable) {
         long discardMillis = clock.getDiscardTimeMillis();
         maintenance.logCleanup(shard, isWritable, reader -> context.engine().expireRequestIds(reader, discardMillis));
@@ -105,9 +109,12 @@ final class WriteExecutor {
         maintenance.logCleanup(
                 shard, isWritable, reader -> context.engine().discardUnreferencedChunks(reader, usedSequences));
         maintenance.startConversion(shard, isWritable);
+sweeper.startSweep(shard, isWritable);
     }
 
-    private WriteOperation getOperation(StorageRequest call) {
+    ExpiryClock getExpiryClock() { return expiryClock; }
+
+private WriteOperation getOperation(StorageRequest call) {
         if (call.operation == null) {
             call.operation = new WriteOperation(context, call);
         }

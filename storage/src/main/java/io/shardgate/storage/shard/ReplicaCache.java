@@ -31,6 +31,7 @@ final class ReplicaCache {
     private final int replicaId;
     private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
+private final ExpiryCursor expiryCursor;
     /** Learns the key of each head or page that a command or an applied write did not find in the cache. */
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
@@ -51,6 +52,7 @@ final class ReplicaCache {
         this.replicaId = replicaId;
         this.prefetcher = cache.createPrefetcher();
         this.requestIds = store.requestIds();
+this.expiryCursor = new ExpiryCursor(store.hasDeadlines());
         this.mayHaveFormat1Rows = store.hasFormat1Rows();
         this.missListener = missListener;
     }
@@ -59,7 +61,9 @@ final class ReplicaCache {
         return replicaId;
     }
 
-    RequestIdFilter getRequestIds() {
+    ExpiryCursor getExpiryCursor() { return expiryCursor; }
+
+RequestIdFilter getRequestIds() {
         return requestIds;
     }
 
@@ -106,8 +110,7 @@ final class ReplicaCache {
             TailChange next = write.changes.get(i);
             byte table = next.key[0];
             if (table == RowTables.EXPIRING_REQUESTS && next.change.kind() != RowChange.Kind.DISCARD_RANGE) {
-                requestIds.addRecord(next.key, next.keyHash);
-            } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
+                requestIds.addRecord(next.key, next.keyHash); } else if (table == RowTables.DEADLINES && next.change.kind() == RowChange.Kind.PUT_UNCACHED) { expiryCursor.lowerBound(next.key); } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
                 mayHaveFormat1Rows = true;
             }
         }
@@ -156,7 +159,7 @@ final class ReplicaCache {
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
             cache.removeRecord(replicaId, key, next.keyHash);
-        } else if (!RowTables.isRequestRecord(key)) {
+        } else if (!RowTables.isRequestRecord(key) && key[0] != RowTables.DEADLINES) {
             cache.putRecord(replicaId, key, next.keyHash, Records.applyChange(null, false, change));
         }
         return change;

@@ -107,7 +107,10 @@ public final class ShardReplica {
         return rows != null && rows.cache().mayHaveFormat1Rows();
     }
 
-    /** Adds a write that may be uncommitted. */
+    /** Requires that the replica is not damaged. */
+public ExpiryCursor getExpiryCursor() { return getRows().cache().getExpiryCursor(); }
+
+/** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
         if (write.sequence() <= appendedSequence) {
             throw new IllegalStateException(
@@ -167,6 +170,7 @@ public final class ShardReplica {
         discardCount++;
         if (rows != null && appendedSequence > committedSequence) {
             rows.tail().removeWritesAfter(committedSequence);
+getExpiryCursor().resetBound();
         }
         appendedSequence = committedSequence;
     }

@@ -1,0 +1,110 @@
+package io.shardgate.storage.request;
+
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.DataRequest;
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import java.util.List;
+import java.nio.charset.StandardCharsets;
+import io.shardgate.commands.keyspace.ObservedDeadlines;
+import io.shardgate.commands.ReadResult;
+import io.shardgate.commands.keyspace.ExecutionContext;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.message.DataMessage;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.protocol.command.CommandType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withholds the result of a read that has met an expired key. No member hides a stored key, because another member could then return it
+ * later. A follower refuses the read. A primary deletes the key with an ordinary write, and repeats the read after its commit.
+ */
+final class ExpiredReads {
+    /** Bounds one deletion. A read of more expired keys needs several. */
+    private static final int MAX_DELETED_KEY_COUNT = 1_024;
+
+    private static final byte[] COMMAND_NAME = CommandType.SHARDEXPIRE.name().getBytes(StandardCharsets.US_ASCII);
+
+    private final NodeContext context;
+    private final Responder responder;
+    private final BiConsumer<Peer, DataRequest> writeSubmitter;
+    private final Consumer<StorageRequest> readSubmitter;
+
+    /** Null unless this node is a serving primary. */
+    private @Nullable ExpiryClock clock;
+
+    ExpiredReads(NodeContext context, Responder responder, BiConsumer<Peer, DataRequest> writeSubmitter, Consumer<StorageRequest> readSubmitter) {
+        this.context = context;
+        this.responder = responder;
+        this.writeSubmitter = writeSubmitter;
+        this.readSubmitter = readSubmitter;
+    }
+
+    void setClock(@Nullable ExpiryClock clock) {
+        this.clock = clock;
+    }
+
+    ExecutionContext createContext(StorageRequest read) {
+        long timeMillis = getExpiryMillis();
+        long baseMillis = clock == null || timeMillis == 0 ? 0 : clock.computeDeadlineBase(0);
+        return new ExecutionContext(timeMillis, baseMillis, read.readNanos + read.request.callId());
+    }
+
+    /** Returns false if {@code result} may be sent. Otherwise this class refuses or resubmits {@code read}. */
+    boolean interceptResult(StorageRequest read, ReadResult result) {
+        ObservedDeadlines deadlines = result.deadlines();
+        if (deadlines == null) {
+            return false;
+        }
+        long groupMillis = getExpiryMillis();
+        List<byte[]> expiredKeys = deadlines.listExpiredKeys(groupMillis != 0 ? groupMillis : context.clock().getTimeMillis(context.getNanoTime()));
+        if (expiredKeys.isEmpty() && !deadlines.lacksGroupTime()) {
+            return false;
+        }
+        if (groupMillis == 0 || expiredKeys.isEmpty()) {
+            responder.sendRefusal(read, RefusalReason.NEEDS_GROUP_TIME);
+        } else {
+            deleteKeys(read, expiredKeys);
+        }
+        return true;
+    }
+
+    private long getExpiryMillis() {
+        return clock == null ? 0 : clock.getExpiryMillis();
+    }
+
+    private void deleteKeys(StorageRequest read, List<byte[]> keys) {
+        DataRequest request = read.request;
+        byte[][] arguments = Stream.concat(Stream.of(COMMAND_NAME), keys.stream().limit(MAX_DELETED_KEY_COUNT)).toArray(byte[][]::new);
+        // The request ID is not stored. It only lets the concurrent reads of one key share a deletion.
+        writeSubmitter.accept(new DeletionListener(read), new DataRequest(request.callId(), request.clusterId(), request.shardId(), request.generation(), request.term(),
+            DataMessage.NO_SEQUENCE, false, keys.getFirst(), arguments, DataMessage.NO_SEQUENCE, 0, false, request.flowId(), request.timeoutMillis()));
+    }
+
+    /** Receives the answer to the deletion for which a read waits. */
+    private final class DeletionListener implements Peer {
+        private final StorageRequest read;
+
+        DeletionListener(StorageRequest read) {
+            this.read = read;
+        }
+
+        @Override
+        public void sendMessage(Message message) {
+            if (message instanceof DataRefusal refusal) {
+                responder.sendRefusal(read, refusal.reason());
+            } else if (message instanceof DataReply) {
+                context.environment().deferTask(() -> readSubmitter.accept(read));
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+    }
+}
