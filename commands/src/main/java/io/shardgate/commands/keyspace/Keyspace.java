@@ -1,5 +1,6 @@
 package io.shardgate.commands.keyspace;
 
+import java.util.ArrayList;
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.RecordReader;
