@@ -1,6 +1,5 @@
 package io.shardgate.commands;
 
-import java.util.function.IntPredicate;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -33,6 +32,7 @@ import io.shardgate.protocol.command.InternalCommands;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,10 +61,12 @@ public final class CommandEngine {
         this.limits = limits;
     }
 
-    public ReadResult executeRead(RecordReader reader, byte[][] arguments) { return executeRead(reader, arguments, ExecutionContext.WITHOUT_TIME); }
+    public ReadResult executeRead(RecordReader reader, byte[][] arguments) {
+        return executeRead(reader, arguments, ExecutionContext.WITHOUT_TIME);
+    }
 
-/** The read also returns expired keys, so the caller must check {@link ReadResult#deadlines}. */
-public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context) {
+    /** The read also returns expired keys, so the caller must check {@link ReadResult#deadlines}. */
+    public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
@@ -76,8 +78,13 @@ public ReadResult executeRead(RecordReader reader, byte[][] arguments, Execution
             return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
         }
         Keyspace keyspace = createKeyspace(rows, context);
-CommandExecution execution = new CommandExecution(keyspace); byte[] reply = execution.executeCommand(command);
-        return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount(), keyspace.getObservedDeadlines());
+        CommandExecution execution = new CommandExecution(keyspace);
+        byte[] reply = execution.executeCommand(command);
+        return new ReadResult(
+                reply,
+                execution.getObservedSequence(),
+                execution.getScannedKeyCount(),
+                keyspace.getObservedDeadlines());
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
@@ -117,12 +124,13 @@ CommandExecution execution = new CommandExecution(keyspace); byte[] reply = exec
     }
 
     /** Returns the deletion of up to {@code maxKeyCount} keys that have expired at {@code timeMillis}, from the index row {@code fromRowKey} on. */
-public ExpirySweep sweepExpiredKeys(RecordReader reader, long timeMillis, byte[] fromRowKey, int maxKeyCount, IntPredicate isOwnSlot) {
- Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), new ExecutionContext(timeMillis, 0));
- return ExpirySweep.deleteNextKeys(keyspace, fromRowKey, maxKeyCount, isOwnSlot);
-}
+    public ExpirySweep sweepExpiredKeys(
+            RecordReader reader, long timeMillis, byte[] fromRowKey, int maxKeyCount, IntPredicate isOwnSlot) {
+        Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), new ExecutionContext(timeMillis, 0));
+        return ExpirySweep.deleteNextKeys(keyspace, fromRowKey, maxKeyCount, isOwnSlot);
+    }
 
-/** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
+    /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
         Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
         KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
@@ -167,7 +175,10 @@ public ExpirySweep sweepExpiredKeys(RecordReader reader, long timeMillis, byte[]
         try {
             DataCommand command = request.getCommand();
             if (command.type() == CommandType.CANCELREQUEST) {
-                reply = cancelRequest(rows, request, time); } else if (command.type() == CommandType.SHARDEXPIRE) { reply = execution.executeCommand(command); } else {
+                reply = cancelRequest(rows, request, time);
+            } else if (command.type() == CommandType.SHARDEXPIRE) {
+                reply = execution.executeCommand(command);
+            } else {
                 Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
                 if (lookup.storedRecord() != null) {
                     return answerDuplicate(lookup.storedRecord(), request);

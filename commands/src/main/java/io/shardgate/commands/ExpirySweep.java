@@ -1,15 +1,15 @@
 package io.shardgate.commands;
 
-import io.shardgate.protocol.RespValues;
-import java.util.function.IntPredicate;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import io.shardgate.protocol.Slots;
-import io.shardgate.commands.keyspace.RowBuffer;
-import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.DeadlineIndex;
+import io.shardgate.commands.keyspace.Keyspace;
+import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * One batch of deletions of a shard's expired keys. It is valid only while none of the rows that it has looked up has changed.
@@ -24,9 +24,13 @@ public record ExpirySweep(List<RowChange> changes, long sequence, int deletedKey
     private static final int MAX_KEY_BYTES = 64 << 10;
 
     /** Returns the changes for the entry at {@code newSequence}. It may be called once. */
-public List<RowChange> rebaseChanges(long newSequence) { return new WriteResult(RespValues.OK, changes, sequence, false, false, List.of()).rebaseResult(newSequence).changes(); }
+    public List<RowChange> rebaseChanges(long newSequence) {
+        return new WriteResult(RespValues.OK, changes, sequence, false, false, List.of())
+                .rebaseResult(newSequence)
+                .changes();
+    }
 
-static ExpirySweep deleteNextKeys(Keyspace keyspace, byte[] fromRowKey, int maxKeyCount, IntPredicate isOwnSlot) {
+    static ExpirySweep deleteNextKeys(Keyspace keyspace, byte[] fromRowKey, int maxKeyCount, IntPredicate isOwnSlot) {
         RowBuffer rows = keyspace.getRows();
         long timeMillis = keyspace.getContext().timeMillis();
         byte[] dueBound = DeadlineIndex.createBound(timeMillis);
@@ -34,7 +38,9 @@ static ExpirySweep deleteNextKeys(Keyspace keyspace, byte[] fromRowKey, int maxK
         int[] keyBytes = {0};
         List<byte[]> dueRowKeys = new ArrayList<>();
         rows.scanRows(fromRowKey, nextRowKey[0], (rowKey, _) -> {
-            if (dueRowKeys.size() == maxKeyCount || keyBytes[0] >= MAX_KEY_BYTES || Arrays.compareUnsigned(rowKey, dueBound) >= 0) {
+            if (dueRowKeys.size() == maxKeyCount
+                    || keyBytes[0] >= MAX_KEY_BYTES
+                    || Arrays.compareUnsigned(rowKey, dueBound) >= 0) {
                 nextRowKey[0] = rowKey;
                 return false;
             }

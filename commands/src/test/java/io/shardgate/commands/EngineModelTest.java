@@ -143,7 +143,10 @@ class EngineModelTest {
         final Map<String, String> strings = new TreeMap<>();
         final Map<String, Map<String, String>> hashes = new TreeMap<>();
 
-        void applyChange(KeyChange change) { if (change instanceof KeyChange.Deadline) { return; }
+        void applyChange(KeyChange change) {
+            if (change instanceof KeyChange.Deadline) {
+                return;
+            }
             String key = new String(change.key(), ISO_8859_1);
             strings.remove(key);
             Map<String, String> formerFields = hashes.remove(key);

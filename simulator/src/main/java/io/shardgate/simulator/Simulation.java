@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.workload.ExpiringKeys;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -22,6 +21,7 @@ import io.shardgate.simulator.recovery.RecoverySimulation;
 import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.workload.ExpiringKeys;
 import io.shardgate.simulator.workload.Players;
 import io.shardgate.simulator.workload.StaleRouter;
 import io.shardgate.simulator.workload.Workload;
@@ -127,8 +127,10 @@ public final class Simulation {
         long durationNanos = random.nextLogUniform(2000 * MILLISECOND, 12 * SECOND);
         workload.startLoad(durationNanos / OPERATION_COUNT, OPERATION_COUNT);
         ExpiringKeys expiringKeys = new ExpiringKeys(cluster, players);
-if (Math.floorMod(seed, 2) == 0) { expiringKeys.startLoad(durationNanos); }
-staleRouter.startProcess();
+        if (Math.floorMod(seed, 2) == 0) {
+            expiringKeys.startLoad(durationNanos);
+        }
+        staleRouter.startProcess();
         faults.startInjection();
         moves.startMoves();
         RandomPools.scheduleCommands(cluster, regions);
@@ -139,7 +141,7 @@ staleRouter.startProcess();
         faults.recoverBlockedGroups();
         moves.stopMoves();
         workload.stopLoad();
-expiringKeys.stopLoad();
+        expiringKeys.stopLoad();
         staleRouter.killProcess();
         cluster.waitUntilResolved(() -> cluster.getAdmin().hasRunningCommand()
                 ? Optional.of("an administrative command has not ended")
@@ -148,7 +150,7 @@ expiringKeys.stopLoad();
         RandomPools.waitUntilAdded(cluster);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
-expiringKeys.checkFinalState();
+        expiringKeys.checkFinalState();
         ConvergenceChecker.waitUntilConverged(cluster);
         backup.ifPresent(RandomBackup::checkRecovery);
     }

@@ -1,27 +1,28 @@
 package io.shardgate.simulator;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.cluster.RouterConnection;
-import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.core.message.DataMessage.RefusalReason;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
-import io.shardgate.core.message.ReplicationMessage.Ack;
-import io.shardgate.core.clock.ProcessClock;
-import io.shardgate.protocol.RespValues;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.Message;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.protocol.RespValues;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExpiryTest {
     private static final long DAY_MILLIS = 86_400_000;
@@ -73,7 +74,11 @@ class ExpiryTest {
         createKeys(keyCount, 1);
         for (int index = 0; index < keyCount; index++) {
             List<String> command = List.of("SET", key + index, "permanent");
-            scenario.context.scheduler().scheduleAction(index * 250_000L, () -> RouterConnection.sendSingleCommand(scenario.router, command, replies::add));
+            scenario.context
+                    .scheduler()
+                    .scheduleAction(
+                            index * 250_000L,
+                            () -> RouterConnection.sendSingleCommand(scenario.router, command, replies::add));
         }
         scenario.runUntil(() -> replies.size() == keyCount);
         scenario.runForMillis(2_000);
@@ -87,12 +92,17 @@ class ExpiryTest {
     @CsvSource({"0,31", "1,31", "2,31", "3,31", "0,-31", "1,-31", "2,-31", "3,-31"})
     void oneWrongClockNeitherShortensNorExtendsALease(int hostIndex, int offsetDays) {
         scenario.runCommand("SET", key + "Old", "owner", "EX", "3600");
-        restartWithOffset(hostIndex == 3 ? scenario.router : scenario.cluster.getGroupHosts(0).get(hostIndex), offsetDays * DAY_MILLIS);
+        restartWithOffset(
+                hostIndex == 3
+                        ? scenario.router
+                        : scenario.cluster.getGroupHosts(0).get(hostIndex),
+                offsetDays * DAY_MILLIS);
 
         for (int switchoverCount = 0; switchoverCount < 3; switchoverCount++) {
             scenario.runCommand("SET", key, "owner", "PX", "3000");
             scenario.runForMillis(2_500);
-            assertThat(Long.parseLong(scenario.runCommand("PTTL", key).getText())).isBetween(400L, 500L);
+            assertThat(Long.parseLong(scenario.runCommand("PTTL", key).getText()))
+                    .isBetween(400L, 500L);
             assertThat(scenario.runCommand("SET", key, "other", "NX").isNull()).isTrue();
             assertThat(scenario.runCommand("GET", key).getText()).isEqualTo("owner");
             scenario.runForMillis(2_000);
@@ -137,17 +147,37 @@ class ExpiryTest {
     }
 
     private void createKeys(int keyCount, int lifetimeMillis) {
-        String steps = IntStream.range(0, keyCount).mapToObj(index -> " 5 SET " + key + index + " value PX " + lifetimeMillis).collect(Collectors.joining());
-        assertThat(scenario.runCommand(("TXN" + steps).split(" ")).getElement(0).getText()).isEqualTo("1");
+        String steps = IntStream.range(0, keyCount)
+                .mapToObj(index -> " 5 SET " + key + index + " value PX " + lifetimeMillis)
+                .collect(Collectors.joining());
+        assertThat(scenario.runCommand(("TXN" + steps).split(" ")).getElement(0).getText())
+                .isEqualTo("1");
     }
 
     private List<String> listStoredKeys() {
-        return scenario.runCommand("SCAN", "0", "COUNT", "10000", "MATCH", key + "*").getElement(1).getElements().stream().map(Reply::getText).toList();
+        return scenario
+                .runCommand("SCAN", "0", "COUNT", "10000", "MATCH", key + "*")
+                .getElement(1)
+                .getElements()
+                .stream()
+                .map(Reply::getText)
+                .toList();
     }
 
     private List<Message> probeKey(StorageHost host) {
         byte[][] arguments = {"GET".getBytes(UTF_8), key.getBytes(UTF_8)};
-        return scenario.sendProbe(host, new DataRequest(1, scenario.router.getRouter().getClusterId(), 0, 1, host.getStatus().term(), 0, false, null, arguments));
+        return scenario.sendProbe(
+                host,
+                new DataRequest(
+                        1,
+                        scenario.router.getRouter().getClusterId(),
+                        0,
+                        1,
+                        host.getStatus().term(),
+                        0,
+                        false,
+                        null,
+                        arguments));
     }
 
     private void restartWithOffset(Host host, long offsetMillis) {

@@ -1,10 +1,10 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.commands.keyspace.KeyHead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.cli.text.Output;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.core.row.Field;
 import io.shardgate.server.history.DecodedWrite;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ final class ChangeJson {
         ObjectNode json = Output.createObject().set("key", formatBytes(change.key()));
         switch (change) {
             case KeyChange.Deletion _ -> json.put("type", "none");
-case KeyChange.Deadline _ -> json.put("type", "deadline");
+            case KeyChange.Deadline _ -> json.put("type", "deadline");
             case KeyChange.StringValue string -> json.put("type", "string").set("value", formatBytes(string.value()));
             case KeyChange.HashFields hash -> {
                 ArrayNode fields =
@@ -46,8 +46,12 @@ case KeyChange.Deadline _ -> json.put("type", "deadline");
                                 .add(
                                         field.kind() == Field.Kind.DELETION
                                                 ? json.nullNode()
-                                                : formatBytes(field.value()))); } }
-if (change.deadlineMillis() != KeyHead.NO_DEADLINE) { json.put("deadlineMillis", change.deadlineMillis()); }
+                                                : formatBytes(field.value())));
+            }
+        }
+        if (change.deadlineMillis() != KeyHead.NO_DEADLINE) {
+            json.put("deadlineMillis", change.deadlineMillis());
+        }
         return json;
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.commands.keyspace.KeyHead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.shardgate.client.Command;
 import io.shardgate.client.ReplyDecoder;
 import io.shardgate.client.Session;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.core.row.Field;
 import io.shardgate.protocol.RespReplyParser;
 import java.util.ArrayList;
@@ -53,13 +53,18 @@ final class LiveTag {
                 case KeyChange.Deletion _ -> addStep(arguments, "DEL", change.key(), List.of());
                 case KeyChange.StringValue string -> addStep(arguments, "SET", change.key(), List.of(string.value()));
                 case KeyChange.HashFields hash -> addHashSteps(arguments, hash);
-case KeyChange.Deadline _ -> {} }
-KeyChange present = values.get(change.key());
-if (change.deadlineMillis() != KeyHead.NO_DEADLINE) {
- addStep(arguments, "PEXPIREAT", change.key(), List.of(encodeText(Long.toString(change.deadlineMillis()))));
-} else if (present != null && present.deadlineMillis() != KeyHead.NO_DEADLINE) {
- addStep(arguments, "PERSIST", change.key(), List.of());
-}
+                case KeyChange.Deadline _ -> {}
+            }
+            KeyChange present = values.get(change.key());
+            if (change.deadlineMillis() != KeyHead.NO_DEADLINE) {
+                addStep(
+                        arguments,
+                        "PEXPIREAT",
+                        change.key(),
+                        List.of(encodeText(Long.toString(change.deadlineMillis()))));
+            } else if (present != null && present.deadlineMillis() != KeyHead.NO_DEADLINE) {
+                addStep(arguments, "PERSIST", change.key(), List.of());
+            }
         }
         return session.executeCommand(Command.createCommand(arguments.toArray(byte[][]::new), reply -> {
             reply.readElementCount();
@@ -81,18 +86,24 @@ if (change.deadlineMillis() != KeyHead.NO_DEADLINE) {
                 }
             }
             formerFields.keySet().forEach(name -> changes.put(name, Field.createDeletion(name)));
-            return changes.isEmpty() ? compareDeadlines(first, second)
-                    : new KeyChange.HashFields(target.key(), false, List.copyOf(changes.values()), target.deadlineMillis());
+            return changes.isEmpty()
+                    ? compareDeadlines(first, second)
+                    : new KeyChange.HashFields(
+                            target.key(), false, List.copyOf(changes.values()), target.deadlineMillis());
         }
         return target;
     }
 
     private static @Nullable KeyChange compareDeadlines(KeyChange present, KeyChange target) {
-return present.deadlineMillis() == target.deadlineMillis() ? null : new KeyChange.Deadline(target.key(), target.deadlineMillis()); }
+        return present.deadlineMillis() == target.deadlineMillis()
+                ? null
+                : new KeyChange.Deadline(target.key(), target.deadlineMillis());
+    }
 
-private void readKey(byte[] key) {
+    private void readKey(byte[] key) {
         versions.put(key, executeRead(RespReplyParser::readInteger, "KEYVERSION", key));
-long deadlineMillis = Math.max(KeyHead.NO_DEADLINE, executeRead(RespReplyParser::readInteger, "PEXPIRETIME", key));
+        long deadlineMillis =
+                Math.max(KeyHead.NO_DEADLINE, executeRead(RespReplyParser::readInteger, "PEXPIRETIME", key));
         if (executeRead(RespReplyParser::readString, "TYPE", key).equals("hash")) {
             List<byte[]> strings = executeRead(LiveTag::readStrings, "HGETALL", key);
             values.put(
@@ -103,7 +114,9 @@ long deadlineMillis = Math.max(KeyHead.NO_DEADLINE, executeRead(RespReplyParser:
                             IntStream.range(0, strings.size() / 2)
                                     .mapToObj(index ->
                                             Field.createValue(strings.get(2 * index), strings.get(2 * index + 1)))
-                                    .toList(), deadlineMillis)); } else {
+                                    .toList(),
+                            deadlineMillis));
+        } else {
             executeRead(reply -> Optional.ofNullable(reply.readBytes()), "GET", key)
                     .ifPresent(value -> values.put(key, new KeyChange.StringValue(key, value, deadlineMillis)));
         }

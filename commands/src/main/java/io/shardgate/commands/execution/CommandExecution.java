@@ -32,7 +32,15 @@ public final class CommandExecution {
     /** Returns the reply. A command whose reply is an error has at most deleted expired keys. */
     public byte[] executeCommand(DataCommand command) {
         int savepoint = rows.getSavepoint();
-        try { executeOrWriteError(command, false); return reply.takeBytes(); } catch (LimitExceededException error) { rows.rollBack(savepoint); reply.getSequenceOffsets().clear(); return RespWriter.encodeError(String.valueOf(error.getMessage())); } }
+        try {
+            executeOrWriteError(command, false);
+            return reply.takeBytes();
+        } catch (LimitExceededException error) {
+            rows.rollBack(savepoint);
+            reply.getSequenceOffsets().clear();
+            return RespWriter.encodeError(String.valueOf(error.getMessage()));
+        }
+    }
 
     /** Returns the offsets in the reply at which the digits of the write's own sequence begin. */
     public List<Integer> getSequenceOffsets() {
@@ -57,8 +65,9 @@ public final class CommandExecution {
                 saveOpenHash();
                 HashCommands.executeCommand(type, command.arguments(), loadHash(command.arguments()[1]), reply);
             }
-            case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT, PERSIST, TTL, PTTL, EXPIRETIME, PEXPIRETIME -> ExpiryCommands.executeCommand(type, command.arguments(), getSavedKeyspace(), reply);
-case GET, SET, SETEX, PSETEX, GETEX, MGET, INCR, INCRBY, DECR, DECRBY ->
+            case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT, PERSIST, TTL, PTTL, EXPIRETIME, PEXPIRETIME ->
+                ExpiryCommands.executeCommand(type, command.arguments(), getSavedKeyspace(), reply);
+            case GET, SET, SETEX, PSETEX, GETEX, MGET, INCR, INCRBY, DECR, DECRBY ->
                 StringCommands.executeCommand(type, command.arguments(), getSavedKeyspace(), reply);
             case DEL, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN, SHARDWATCH, SHARDEXPIRE ->
                 scannedKeyCount += KeyCommands.executeCommand(command, getSavedKeyspace(), reply);
@@ -92,7 +101,8 @@ case GET, SET, SETEX, PSETEX, GETEX, MGET, INCR, INCRBY, DECR, DECRBY ->
     }
 
     private void rollBack(int savepoint) {
-        openHash = null; keyspace.rollBack(savepoint);
+        openHash = null;
+        keyspace.rollBack(savepoint);
     }
 
     /** All steps or none. After an error, the caller rolls back. */
@@ -143,15 +153,23 @@ case GET, SET, SETEX, PSETEX, GETEX, MGET, INCR, INCRBY, DECR, DECRBY ->
         }
         writer.writeArrayHeader((long) steps.size() - prefixCount);
         for (DataCommand command : steps.subList(prefixCount, steps.size())) {
-            executeOrWriteError(command, true); } }
+            executeOrWriteError(command, true);
+        }
+    }
 
-private void executeOrWriteError(DataCommand command, boolean needsSyntaxCheck) {
-int savepoint = rows.getSavepoint(); int replyStart = reply.getSize(); try { if (needsSyntaxCheck) { CommandTable.checkSyntax(command); }
-                dispatchCommand(command);
-                saveOpenHash();
-            } catch (CommandException error) {
-                rollBack(savepoint);
-                reply.truncateOutput(replyStart);
-                reply.getWriter().writeError(error.getMessage()); }
+    private void executeOrWriteError(DataCommand command, boolean needsSyntaxCheck) {
+        int savepoint = rows.getSavepoint();
+        int replyStart = reply.getSize();
+        try {
+            if (needsSyntaxCheck) {
+                CommandTable.checkSyntax(command);
+            }
+            dispatchCommand(command);
+            saveOpenHash();
+        } catch (CommandException error) {
+            rollBack(savepoint);
+            reply.truncateOutput(replyStart);
+            reply.getWriter().writeError(error.getMessage());
+        }
     }
 }

@@ -1,13 +1,13 @@
 package io.shardgate.commands.execution;
 
+import io.shardgate.commands.keyspace.KeyEntry;
+import io.shardgate.commands.keyspace.KeyHead;
+import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.command.CommandException;
-import io.shardgate.protocol.command.ExpiryTime;
-import io.shardgate.protocol.command.ExpireOptions;
-import io.shardgate.commands.keyspace.KeyHead;
-import io.shardgate.commands.keyspace.KeyEntry;
-import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.ExpireOptions;
+import io.shardgate.protocol.command.ExpiryTime;
 import org.jspecify.annotations.Nullable;
 
 /** The commands on the deadline of a key. None stores a deadline that has passed: it deletes the key instead. */
@@ -23,7 +23,8 @@ final class ExpiryCommands {
             case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT -> {
                 ExpireOptions options = ExpireOptions.parseOptions(type, arguments);
                 long deadlineMillis = computeDeadline(keyspace, options.time());
-                boolean isAllowed = entry.head() != null && options.allowsChange(entry.getDeadlineMillis(), deadlineMillis);
+                boolean isAllowed =
+                        entry.head() != null && options.allowsChange(entry.getDeadlineMillis(), deadlineMillis);
                 if (isAllowed) {
                     replaceDeadline(keyspace, entry, options.time());
                 }
@@ -62,7 +63,8 @@ final class ExpiryCommands {
     /** A member of an earlier release could not read the rows of {@code feature}. */
     static void checkFormatLevel(Keyspace keyspace, String feature) {
         if (!keyspace.getContext().hasTime()) {
-            throw new CommandException("ERR " + feature + " needs format level " + FormatLevels.EXPIRY + "; run shardgate cluster upgrade");
+            throw new CommandException("ERR " + feature + " needs format level " + FormatLevels.EXPIRY
+                    + "; run shardgate cluster upgrade");
         }
     }
 
@@ -70,7 +72,11 @@ final class ExpiryCommands {
         if (!entry.hasDeadline()) {
             return entry.head() == null ? ABSENT_KEY_REPLY : NO_DEADLINE_REPLY;
         }
-        long millis = type == CommandType.TTL || type == CommandType.PTTL ? keyspace.computeRemainingMillis(entry) : entry.getDeadlineMillis();
-        return type == CommandType.TTL || type == CommandType.EXPIRETIME ? Long.divideUnsigned(millis + 500, 1_000) : millis;
+        long millis = type == CommandType.TTL || type == CommandType.PTTL
+                ? keyspace.computeRemainingMillis(entry)
+                : entry.getDeadlineMillis();
+        return type == CommandType.TTL || type == CommandType.EXPIRETIME
+                ? Long.divideUnsigned(millis + 500, 1_000)
+                : millis;
     }
 }

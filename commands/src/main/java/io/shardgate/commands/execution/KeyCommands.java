@@ -48,8 +48,11 @@ final class KeyCommands {
                 }
                 reply.writeInteger(version);
             }
-            case SHARDEXPIRE -> { command.getKeys().forEach(keyspace::loadKey); reply.writeOk(); }
-case SHARDWATCH -> {
+            case SHARDEXPIRE -> {
+                command.getKeys().forEach(keyspace::loadKey);
+                reply.writeOk();
+            }
+            case SHARDWATCH -> {
                 keyspace.observeShard();
                 reply.writeInteger(keyspace.getRows().getSequence());
             }

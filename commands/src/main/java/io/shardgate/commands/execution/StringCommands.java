@@ -1,7 +1,5 @@
 package io.shardgate.commands.execution;
 
-import java.util.Arrays;
-import io.shardgate.protocol.command.ExpiryTime;
 import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.Keyspace;
@@ -9,7 +7,9 @@ import io.shardgate.commands.keyspace.StoredString;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.ExpiryTime;
 import io.shardgate.protocol.command.SetOptions;
+import java.util.Arrays;
 
 /** The commands on strings. Each one fails, if at all, before it changes a row. */
 final class StringCommands {
@@ -20,13 +20,16 @@ final class StringCommands {
             case GET -> writeValue(keyspace, keyspace.loadKey(arguments[1]), reply);
             case MGET -> getValues(arguments, keyspace, reply);
             case SET -> setValue(keyspace, arguments[1], arguments[2], SetOptions.parseOptions(arguments), reply);
-case SETEX, PSETEX -> setValue(keyspace, arguments[1], arguments[3], SetOptions.parseTimeArgument(type, arguments), reply);
-case GETEX -> {
- SetOptions options = SetOptions.parseOptions(type, arguments, 2);
- KeyEntry entry = keyspace.loadKey(arguments[1]);
- writeValue(keyspace, entry, reply);
- if (entry.head() != null && !options.keepsDeadline()) { ExpiryCommands.replaceDeadline(keyspace, entry, options.expiry()); }
-}
+            case SETEX, PSETEX ->
+                setValue(keyspace, arguments[1], arguments[3], SetOptions.parseTimeArgument(type, arguments), reply);
+            case GETEX -> {
+                SetOptions options = SetOptions.parseOptions(type, arguments, 2);
+                KeyEntry entry = keyspace.loadKey(arguments[1]);
+                writeValue(keyspace, entry, reply);
+                if (entry.head() != null && !options.keepsDeadline()) {
+                    ExpiryCommands.replaceDeadline(keyspace, entry, options.expiry());
+                }
+            }
             case INCR -> reply.writeInteger(incrementValue(keyspace, arguments[1], 1));
             case DECR -> reply.writeInteger(incrementValue(keyspace, arguments[1], -1));
             case INCRBY ->
@@ -51,8 +54,9 @@ case GETEX -> {
         }
     }
 
-    private static void setValue(Keyspace keyspace, byte[] key, byte[] value, SetOptions options, Reply reply) { KeyEntry entry = keyspace.loadKey(key);
-boolean isRefused = !meetsCondition(keyspace, entry, options);
+    private static void setValue(Keyspace keyspace, byte[] key, byte[] value, SetOptions options, Reply reply) {
+        KeyEntry entry = keyspace.loadKey(key);
+        boolean isRefused = !meetsCondition(keyspace, entry, options);
         if (options.returnsOldValue()) {
             writeValue(keyspace, entry, reply);
         } else if (isRefused) {
@@ -61,26 +65,34 @@ boolean isRefused = !meetsCondition(keyspace, entry, options);
             reply.writeOk();
         }
         if (!isRefused) {
-            saveValue(keyspace, entry, value, options); } }
+            saveValue(keyspace, entry, value, options);
+        }
+    }
 
-/** Throws {@code WRONGTYPE} for a hash. An absent key has no value. */
-static boolean hasValue(Keyspace keyspace, KeyEntry entry, byte[] expectedValue) {
- entry.checkType(false);
- return entry.head() != null && Arrays.equals(StoredString.loadValue(keyspace, entry), expectedValue);
-}
+    /** Throws {@code WRONGTYPE} for a hash. An absent key has no value. */
+    static boolean hasValue(Keyspace keyspace, KeyEntry entry, byte[] expectedValue) {
+        entry.checkType(false);
+        return entry.head() != null && Arrays.equals(StoredString.loadValue(keyspace, entry), expectedValue);
+    }
 
-private static boolean meetsCondition(Keyspace keyspace, KeyEntry entry, SetOptions options) {
- byte[] expectedValue = options.expectedValue();
- if (expectedValue != null) { return hasValue(keyspace, entry, expectedValue); }
- return entry.head() == null ? !options.requiresExistingKey() : !options.requiresAbsentKey();
-}
+    private static boolean meetsCondition(Keyspace keyspace, KeyEntry entry, SetOptions options) {
+        byte[] expectedValue = options.expectedValue();
+        if (expectedValue != null) {
+            return hasValue(keyspace, entry, expectedValue);
+        }
+        return entry.head() == null ? !options.requiresExistingKey() : !options.requiresAbsentKey();
+    }
 
-private static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value, SetOptions options) {
- ExpiryTime expiry = options.expiry();
- if (expiry != null && ExpiryCommands.hasPassed(keyspace, expiry)) { keyspace.deleteKey(entry); }
- else if (options.keepsDeadline()) { StoredString.saveValue(keyspace, entry, value); }
- else { StoredString.saveValue(keyspace, entry, value, ExpiryCommands.computeDeadline(keyspace, expiry)); }
-}
+    private static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value, SetOptions options) {
+        ExpiryTime expiry = options.expiry();
+        if (expiry != null && ExpiryCommands.hasPassed(keyspace, expiry)) {
+            keyspace.deleteKey(entry);
+        } else if (options.keepsDeadline()) {
+            StoredString.saveValue(keyspace, entry, value);
+        } else {
+            StoredString.saveValue(keyspace, entry, value, ExpiryCommands.computeDeadline(keyspace, expiry));
+        }
+    }
 
     private static long incrementValue(Keyspace keyspace, byte[] key, long increment) {
         KeyEntry entry = keyspace.loadKey(key);

@@ -8,7 +8,13 @@ package io.shardgate.commands.idempotency;
  * @param expiryMillis the time with which the deadlines of keys are compared, or 0 if no key may expire
  * @param deadlineBaseMillis the start of a relative deadline, or 0 below the format level of expiry
  */
-public record TimeBounds(long timeMillis, long earliestMillis, long latestMillis, boolean isCertain, long expiryMillis, long deadlineBaseMillis) {
+public record TimeBounds(
+        long timeMillis,
+        long earliestMillis,
+        long latestMillis,
+        boolean isCertain,
+        long expiryMillis,
+        long deadlineBaseMillis) {
     public static TimeBounds createExact(long timeMillis) {
         return new TimeBounds(timeMillis, timeMillis, timeMillis, true, timeMillis, timeMillis);
     }

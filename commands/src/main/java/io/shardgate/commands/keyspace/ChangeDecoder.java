@@ -36,8 +36,9 @@ public final class ChangeDecoder {
 
         boolean isWhole;
 
-/** Whether a change has replaced the row of the head. */
-boolean isReplaced; }
+        /** Whether a change has replaced the row of the head. */
+        boolean isReplaced;
+    }
 
     /** {@code earlierChunks} returns the row of a chunk that was logged before the first decoded entry. */
     public ChangeDecoder(UnaryOperator<byte[]> earlierChunks) {
@@ -85,7 +86,7 @@ boolean isReplaced; }
         }
         KeyHead head = KeyHead.decodeHeader(FieldRecord.foldRow(change.value()));
         changed.head = head;
-changed.isReplaced |= change.kind() != RowChange.Kind.APPEND;
+        changed.isReplaced |= change.kind() != RowChange.Kind.APPEND;
         if (head.encoding() == KeyHead.Encoding.PAGED_HASH) {
             byte[] prefix = PagedFields.createPagePrefix(head, RowTables.getTagPrefix(change.key()));
             Predicate<RowChange> isOwnPage = page -> page.isWithin(prefix, RowTables.createPrefixEnd(prefix));
@@ -103,8 +104,10 @@ changed.isReplaced |= change.kind() != RowChange.Kind.APPEND;
     }
 
     private KeyChange describeValue(byte[] key, KeyHead head, ChangedKey changed) {
-        if (!changed.isReplaced && changed.fields.isEmpty()) { return new KeyChange.Deadline(key, head.deadlineMillis()); }
-return switch (head.encoding()) {
+        if (!changed.isReplaced && changed.fields.isEmpty()) {
+            return new KeyChange.Deadline(key, head.deadlineMillis());
+        }
+        return switch (head.encoding()) {
             case INLINE_STRING -> new KeyChange.StringValue(key, head.payload(), head.deadlineMillis());
             case CHUNKED_STRING -> new KeyChange.StringValue(key, takeLongValue(head.payload()), head.deadlineMillis());
             case INLINE_HASH, PAGED_HASH ->
@@ -115,7 +118,9 @@ return switch (head.encoding()) {
                                 .filter(field -> !changed.isWhole || field.kind() != Field.Kind.DELETION)
                                 .map(field -> field.kind() == Field.Kind.REFERENCE
                                         ? Field.createValue(field.name(), takeLongValue(field.value()))
-                                        : field).toList(), head.deadlineMillis());
+                                        : field)
+                                .toList(),
+                        head.deadlineMillis());
         };
     }
 

@@ -1,8 +1,8 @@
 package io.shardgate.commands.keyspace;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.shardgate.core.row.RowTables;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The rows that order a shard's keys by deadline. A key has such a row exactly while its head has a deadline. The row's key is the table, the
@@ -19,7 +19,11 @@ public final class DeadlineIndex {
     /** Returns a row key that is above the rows of exactly the deadlines before {@code timeMillis}. */
     public static byte[] createBound(long timeMillis) {
         long boundedMillis = Math.min(timeMillis, MAX_TIME_MILLIS);
-        return ByteBuffer.allocate(TAG_PREFIX_OFFSET).put(RowTables.DEADLINES).putShort((short) (boundedMillis >>> Integer.SIZE)).putInt((int) boundedMillis).array();
+        return ByteBuffer.allocate(TAG_PREFIX_OFFSET)
+                .put(RowTables.DEADLINES)
+                .putShort((short) (boundedMillis >>> Integer.SIZE))
+                .putInt((int) boundedMillis)
+                .array();
     }
 
     public static byte[] copyKeyName(byte[] rowKey) {
@@ -40,6 +44,9 @@ public final class DeadlineIndex {
     }
 
     private static byte[] createRowKey(byte[] headKey, long deadlineMillis) {
-        return ByteBuffer.allocate(TAG_PREFIX_OFFSET + headKey.length - 1).put(createBound(deadlineMillis)).put(headKey, 1, headKey.length - 1).array();
+        return ByteBuffer.allocate(TAG_PREFIX_OFFSET + headKey.length - 1)
+                .put(createBound(deadlineMillis))
+                .put(headKey, 1, headKey.length - 1)
+                .array();
     }
 }

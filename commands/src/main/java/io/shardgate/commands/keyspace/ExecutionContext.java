@@ -12,8 +12,11 @@ public record ExecutionContext(long timeMillis, long deadlineBaseMillis, long ra
     public static final ExecutionContext WITHOUT_TIME = new ExecutionContext(0, 0);
 
     public ExecutionContext(long timeMillis, long randomSeed) {
-        this(timeMillis, timeMillis, randomSeed); }
+        this(timeMillis, timeMillis, randomSeed);
+    }
 
-/** Returns false on a follower, and below the format level of expiry. */
-public boolean hasTime() { return deadlineBaseMillis != 0; }
+    /** Returns false on a follower, and below the format level of expiry. */
+    public boolean hasTime() {
+        return deadlineBaseMillis != 0;
+    }
 }

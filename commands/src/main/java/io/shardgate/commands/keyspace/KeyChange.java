@@ -7,15 +7,17 @@ import java.util.List;
 public sealed interface KeyChange {
     byte[] key();
 
-/** Returns the deadline that the key has afterwards, or {@link KeyHead#NO_DEADLINE}. */
-default long deadlineMillis() { return KeyHead.NO_DEADLINE; }
+    /** Returns the deadline that the key has afterwards, or {@link KeyHead#NO_DEADLINE}. */
+    default long deadlineMillis() {
+        return KeyHead.NO_DEADLINE;
+    }
 
-record Deletion(byte[] key) implements KeyChange {}
+    record Deletion(byte[] key) implements KeyChange {}
 
-/** The key keeps its value. */
-record Deadline(byte[] key, long deadlineMillis) implements KeyChange {}
+    /** The key keeps its value. */
+    record Deadline(byte[] key, long deadlineMillis) implements KeyChange {}
 
-record StringValue(byte[] key, byte[] value, long deadlineMillis) implements KeyChange {}
+    record StringValue(byte[] key, byte[] value, long deadlineMillis) implements KeyChange {}
 
     /**
      * Values and deletions of fields, in the order of their names.

@@ -18,11 +18,15 @@ public record KeyEntry(byte[] key, byte[] headKey, @Nullable KeyHead head, Field
         return head == null ? 0 : head.version();
     }
 
-    public long getDeadlineMillis() { return head == null ? KeyHead.NO_DEADLINE : head.deadlineMillis(); }
+    public long getDeadlineMillis() {
+        return head == null ? KeyHead.NO_DEADLINE : head.deadlineMillis();
+    }
 
-public boolean hasDeadline() { return getDeadlineMillis() != KeyHead.NO_DEADLINE; }
+    public boolean hasDeadline() {
+        return getDeadlineMillis() != KeyHead.NO_DEADLINE;
+    }
 
-public boolean isHash() {
+    public boolean isHash() {
         return head != null && head.encoding().isHash();
     }
 

@@ -14,15 +14,17 @@ import java.nio.ByteBuffer;
  * @param deadlineMillis the Unix time after which the key expires, or {@link #NO_DEADLINE}
  */
 public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] payload, long deadlineMillis) {
-public static final long NO_DEADLINE = 0;
+    public static final long NO_DEADLINE = 0;
     static final byte[] NO_BYTES = {};
 
     private static final int VERSION_OFFSET = 2;
     private static final int PAYLOAD_OFFSET = VERSION_OFFSET + Long.BYTES;
     private static final byte FORMER_ROWS_FLAG = 1;
-private static final byte DEADLINE_FLAG = 2;
+    private static final byte DEADLINE_FLAG = 2;
 
-public KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] payload) { this(encoding, version, hasFormerRows, payload, NO_DEADLINE); }
+    public KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] payload) {
+        this(encoding, version, hasFormerRows, payload, NO_DEADLINE);
+    }
 
     /** Where the value is. */
     public enum Encoding {
@@ -74,14 +76,16 @@ public KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] pa
         ByteBuffer bytes = record.bytes();
         int start = FieldRecord.HEADER_OFFSET;
         boolean hasDeadline = (bytes.get(start + 1) & DEADLINE_FLAG) != 0;
-int payloadStart = start + PAYLOAD_OFFSET + (hasDeadline ? Long.BYTES : 0);
-int payloadBytes = record.getBodyStart() - payloadStart;
+        int payloadStart = start + PAYLOAD_OFFSET + (hasDeadline ? Long.BYTES : 0);
+        int payloadBytes = record.getBodyStart() - payloadStart;
         byte[] payload = payloadBytes == 0 ? NO_BYTES : new byte[payloadBytes];
         bytes.get(payloadStart, payload);
         return new KeyHead(
                 Encoding.fromCode(bytes.get(start)),
                 bytes.getLong(start + VERSION_OFFSET),
-                (bytes.get(start + 1) & FORMER_ROWS_FLAG) != 0, payload, hasDeadline ? bytes.getLong(start + PAYLOAD_OFFSET) : NO_DEADLINE);
+                (bytes.get(start + 1) & FORMER_ROWS_FLAG) != 0,
+                payload,
+                hasDeadline ? bytes.getLong(start + PAYLOAD_OFFSET) : NO_DEADLINE);
     }
 
     /** Returns the encoding of a stored head. No appended fragment changes it, so the first header tells it. */
@@ -104,8 +108,13 @@ int payloadBytes = record.getBodyStart() - payloadStart;
 
     public byte[] encodeHeader() {
         boolean hasDeadline = deadlineMillis != NO_DEADLINE;
-ByteBuffer header = ByteBuffer.allocate(PAYLOAD_OFFSET + (hasDeadline ? Long.BYTES : 0) + payload.length).put(encoding.code).put((byte) ((hasFormerRows ? FORMER_ROWS_FLAG : 0) | (hasDeadline ? DEADLINE_FLAG : 0))).putLong(version);
-if (hasDeadline) { header.putLong(deadlineMillis); }
-return header.put(payload).array();
+        ByteBuffer header = ByteBuffer.allocate(PAYLOAD_OFFSET + (hasDeadline ? Long.BYTES : 0) + payload.length)
+                .put(encoding.code)
+                .put((byte) ((hasFormerRows ? FORMER_ROWS_FLAG : 0) | (hasDeadline ? DEADLINE_FLAG : 0)))
+                .putLong(version);
+        if (hasDeadline) {
+            header.putLong(deadlineMillis);
+        }
+        return header.put(payload).array();
     }
 }

@@ -1,6 +1,5 @@
 package io.shardgate.commands.keyspace;
 
-import java.util.ArrayList;
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.RecordReader;
@@ -9,6 +8,7 @@ import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.Limits;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * as absent: a write deletes an expired key that it loads, and a read lists the key in its {@link ObservedDeadlines}.
  */
 public final class Keyspace {
-/** The deletion of an expired key, which a rollback to {@code savepoint} or an earlier one undoes. */
-private record Expiry(byte[] key, int savepoint) {}
+    /** The deletion of an expired key, which a rollback to {@code savepoint} or an earlier one undoes. */
+    private record Expiry(byte[] key, int savepoint) {}
+
     static final FieldRecord EMPTY_RECORD = FieldRecord.allocateRecord(0);
 
     /** One write allocates fewer object IDs, because each takes more than a row's overhead of its budget. */
@@ -35,8 +36,8 @@ private record Expiry(byte[] key, int savepoint) {}
     private List<ChunkedValue> loggedValues = List.of();
     private @Nullable Map<RowKey, ChunkedValue> chunkableValuesByFirstKey;
     private final List<Expiry> expiries = new ArrayList<>();
-private @Nullable ObservedDeadlines observedDeadlines;
-private long observedSequence;
+    private @Nullable ObservedDeadlines observedDeadlines;
+    private long observedSequence;
     private int objectCount;
     private boolean hasExposedWriteSequence;
     private boolean keepsVersions;
@@ -104,7 +105,8 @@ private long observedSequence;
         KeyHead head = KeyHead.decodeHeader(record);
         observedSequence = Math.max(observedSequence, head.version());
         KeyEntry entry = new KeyEntry(key, headKey, head, record);
-return entry.hasDeadline() ? applyDeadline(entry) : entry; }
+        return entry.hasDeadline() ? applyDeadline(entry) : entry;
+    }
 
     public long loadVersion(byte[] key) {
         long version = loadKey(key).getVersion();
@@ -123,58 +125,67 @@ return entry.hasDeadline() ? applyDeadline(entry) : entry; }
     }
 
     /** Returns null if no key of the read has a deadline. */
-public @Nullable ObservedDeadlines getObservedDeadlines() { return observedDeadlines; }
-
-/** Requires that {@code entry} has a deadline. */
-public long computeRemainingMillis(KeyEntry entry) {
-    if (observedDeadlines != null) { observedDeadlines.recordTimeUse(); }
-    return Math.max(0, entry.getDeadlineMillis() - context.deadlineBaseMillis());
-}
-
-/** Undoes the changes after {@code savepoint}, except the deletions of expired keys, whose absence the reply may reveal. */
-public void rollBack(int savepoint) {
-    rows.rollBack(savepoint);
-    List<byte[]> restoredKeys = new ArrayList<>();
-    while (!expiries.isEmpty() && expiries.getLast().savepoint >= savepoint) { restoredKeys.add(expiries.removeLast().key); }
-    restoredKeys.forEach(this::loadKey);
-}
-
-/** Changes only the deadline and the version of an existing key. */
-public void saveDeadline(KeyEntry entry, long deadlineMillis) {
-    KeyHead head = Objects.requireNonNull(entry.head());
-    if (head.hasFormerRows() && !entry.isHash()) {
-        StoredString.saveValue(this, entry, StoredString.loadValue(this, entry), deadlineMillis);
-        return;
+    public @Nullable ObservedDeadlines getObservedDeadlines() {
+        return observedDeadlines;
     }
-    DeadlineIndex.updateRow(rows, entry, deadlineMillis);
-    KeyHead changed = new KeyHead(head.encoding(), getWriteSequence(), head.hasFormerRows(), head.payload(), deadlineMillis);
-    if (head.hasFormerRows()) {
-        new StoredHash(this, new KeyEntry(entry.key(), entry.headKey(), changed, entry.headRecord())).saveHead();
-    } else {
-        rows.appendHeader(entry.headKey(), changed.encodeHeader());
-    }
-}
 
-private KeyEntry applyDeadline(KeyEntry entry) {
-    if (!rows.getBudget().isWrite()) {
-        if (observedDeadlines == null) { observedDeadlines = new ObservedDeadlines(context); }
-        observedDeadlines.addKey(entry);
-    } else if (entry.getDeadlineMillis() < context.timeMillis()) {
-        expiries.add(new Expiry(entry.key(), rows.getSavepoint()));
-        deleteKey(entry);
-        return new KeyEntry(entry.key(), entry.headKey(), null, EMPTY_RECORD);
+    /** Requires that {@code entry} has a deadline. */
+    public long computeRemainingMillis(KeyEntry entry) {
+        if (observedDeadlines != null) {
+            observedDeadlines.recordTimeUse();
+        }
+        return Math.max(0, entry.getDeadlineMillis() - context.deadlineBaseMillis());
     }
-    return entry;
-}
 
-/** Returns whether the key existed. */
+    /** Undoes the changes after {@code savepoint}, except the deletions of expired keys, whose absence the reply may reveal. */
+    public void rollBack(int savepoint) {
+        rows.rollBack(savepoint);
+        List<byte[]> restoredKeys = new ArrayList<>();
+        while (!expiries.isEmpty() && expiries.getLast().savepoint >= savepoint) {
+            restoredKeys.add(expiries.removeLast().key);
+        }
+        restoredKeys.forEach(this::loadKey);
+    }
+
+    /** Changes only the deadline and the version of an existing key. */
+    public void saveDeadline(KeyEntry entry, long deadlineMillis) {
+        KeyHead head = Objects.requireNonNull(entry.head());
+        if (head.hasFormerRows() && !entry.isHash()) {
+            StoredString.saveValue(this, entry, StoredString.loadValue(this, entry), deadlineMillis);
+            return;
+        }
+        DeadlineIndex.updateRow(rows, entry, deadlineMillis);
+        KeyHead changed =
+                new KeyHead(head.encoding(), getWriteSequence(), head.hasFormerRows(), head.payload(), deadlineMillis);
+        if (head.hasFormerRows()) {
+            new StoredHash(this, new KeyEntry(entry.key(), entry.headKey(), changed, entry.headRecord())).saveHead();
+        } else {
+            rows.appendHeader(entry.headKey(), changed.encodeHeader());
+        }
+    }
+
+    private KeyEntry applyDeadline(KeyEntry entry) {
+        if (!rows.getBudget().isWrite()) {
+            if (observedDeadlines == null) {
+                observedDeadlines = new ObservedDeadlines(context);
+            }
+            observedDeadlines.addKey(entry);
+        } else if (entry.getDeadlineMillis() < context.timeMillis()) {
+            expiries.add(new Expiry(entry.key(), rows.getSavepoint()));
+            deleteKey(entry);
+            return new KeyEntry(entry.key(), entry.headKey(), null, EMPTY_RECORD);
+        }
+        return entry;
+    }
+
+    /** Returns whether the key existed. */
     public boolean deleteKey(KeyEntry entry) {
         if (entry.head() == null) {
             return false;
         }
         freeValue(entry);
         DeadlineIndex.updateRow(rows, entry, KeyHead.NO_DEADLINE);
-rows.deleteRow(entry.headKey());
+        rows.deleteRow(entry.headKey());
         recordDeletion(entry.key());
         return true;
     }
@@ -213,9 +224,11 @@ rows.deleteRow(entry.headKey());
     }
 
     /** Returns the header that a write gives to the key of {@code entry}. */
-    byte[] encodeHeader(KeyEntry entry, Encoding encoding, boolean hasFormerRows, byte[] payload) { return encodeHeader(entry, encoding, hasFormerRows, payload, entry.getDeadlineMillis()); }
+    byte[] encodeHeader(KeyEntry entry, Encoding encoding, boolean hasFormerRows, byte[] payload) {
+        return encodeHeader(entry, encoding, hasFormerRows, payload, entry.getDeadlineMillis());
+    }
 
-byte[] encodeHeader(KeyEntry entry, Encoding encoding, boolean hasFormerRows, byte[] payload, long deadlineMillis) {
+    byte[] encodeHeader(KeyEntry entry, Encoding encoding, boolean hasFormerRows, byte[] payload, long deadlineMillis) {
         long version = keepsVersions ? entry.getVersion() : getWriteSequence();
         return new KeyHead(encoding, version, hasFormerRows, payload, deadlineMillis).encodeHeader();
     }

@@ -1,7 +1,7 @@
 package io.shardgate.commands.keyspace;
 
-import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.Field;
+import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.MergingVisitor;
 import io.shardgate.core.row.RecordReader;
@@ -152,12 +152,15 @@ public final class RowBuffer implements RecordReader {
     }
 
     /** Replaces the header of a stored head, and keeps its fields. */
-void appendHeader(byte[] headKey, byte[] header) {
- addChange(new RowChange(Kind.APPEND, headKey, FieldRows.encodeFragment(header, List.of())), Limits.ROW_OVERHEAD_BYTES + (long) headKey.length + header.length, false);
- budget.checkReplySize(0);
-}
+    void appendHeader(byte[] headKey, byte[] header) {
+        addChange(
+                new RowChange(Kind.APPEND, headKey, FieldRows.encodeFragment(header, List.of())),
+                Limits.ROW_OVERHEAD_BYTES + (long) headKey.length + header.length,
+                false);
+        budget.checkReplySize(0);
+    }
 
-/** The range must not be read or written afterwards. */
+    /** The range must not be read or written afterwards. */
     public void discardRange(byte[] fromKey, byte[] toKey) {
         Entry entry = new Entry(new RowChange(Kind.DISCARD_RANGE, fromKey, toKey), null, toKey.length, false);
         entries.add(entry);

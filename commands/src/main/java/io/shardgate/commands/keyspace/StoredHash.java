@@ -89,10 +89,14 @@ public final class StoredHash {
         if (pagedFields != null) {
             pagedFields.finishConversion(lastFields);
         }
-        saveHead(); }
+        saveHead();
+    }
 
-/** Saves the hash even if no field has changed. */
-void saveHead() { isModified = true; saveChanges(); }
+    /** Saves the hash even if no field has changed. */
+    void saveHead() {
+        isModified = true;
+        saveChanges();
+    }
 
     /** Ends a command that called {@link #putField} or {@link #removeField}. A hash without fields is deleted. */
     public void saveChanges() {

@@ -24,9 +24,11 @@ public final class StoredString {
     }
 
     /** Returns the value of an existing string. */
-public static byte[] loadValue(Keyspace keyspace, KeyEntry entry) { return joinChunks(loadChunks(keyspace, entry)); }
+    public static byte[] loadValue(Keyspace keyspace, KeyEntry entry) {
+        return joinChunks(loadChunks(keyspace, entry));
+    }
 
-public static byte[] joinChunks(List<ByteBuffer> chunks) {
+    public static byte[] joinChunks(List<ByteBuffer> chunks) {
         byte[] value = new byte[computeLength(chunks)];
         int offset = 0;
         for (ByteBuffer chunk : chunks) {
@@ -45,10 +47,12 @@ public static byte[] joinChunks(List<ByteBuffer> chunks) {
     }
 
     /** Replaces the key's value, of any type, and keeps its deadline. */
-public static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value) { saveValue(keyspace, entry, value, entry.getDeadlineMillis()); }
+    public static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value) {
+        saveValue(keyspace, entry, value, entry.getDeadlineMillis());
+    }
 
-public static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value, long deadlineMillis) {
-DeadlineIndex.updateRow(keyspace.getRows(), entry, deadlineMillis);
+    public static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value, long deadlineMillis) {
+        DeadlineIndex.updateRow(keyspace.getRows(), entry, deadlineMillis);
         keyspace.freeValue(entry);
         byte[] header;
         if (value.length <= keyspace.getLimits().getMaxInlineStringBytes()) {
@@ -59,7 +63,8 @@ DeadlineIndex.updateRow(keyspace.getRows(), entry, deadlineMillis);
                 byte[] keyPrefix = keyspace.allocateObjectId().createKeyPrefix(RowTables.CHUNKS, entry.getTagPrefix());
                 reference = keyspace.saveLongValue(keyPrefix, value);
             }
-            header = keyspace.encodeHeader(entry, Encoding.CHUNKED_STRING, false, reference.encodeReference(), deadlineMillis);
+            header = keyspace.encodeHeader(
+                    entry, Encoding.CHUNKED_STRING, false, reference.encodeReference(), deadlineMillis);
         }
         keyspace.getRows().putRow(entry.headKey(), FieldRows.encodeFragment(header, List.of()));
     }

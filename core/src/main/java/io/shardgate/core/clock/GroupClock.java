@@ -54,9 +54,11 @@ public final class GroupClock {
     }
 
     /** Returns how long ago the last result of {@link #getTime} was computed. */
-public long getTimeAgeMillis() { return Math.floorDiv(environment.getNanoTime(), 1_000_000) - Math.floorDiv(cachedNanos, 1_000_000); }
+    public long getTimeAgeMillis() {
+        return Math.floorDiv(environment.getNanoTime(), 1_000_000) - Math.floorDiv(cachedNanos, 1_000_000);
+    }
 
-private List<ClockReading> listReadings(long nowNanos) {
+    private List<ClockReading> listReadings(long nowNanos) {
         List<ClockReading> readings = new ArrayList<>(List.of(localClock.getReading()));
         for (RemoteClock follower : clocksByFollowerId.values()) {
             ClockReading reading = follower.findReading(nowNanos);

@@ -25,7 +25,8 @@ public record GroupTime(
         long earliestMillis,
         long latestMillis,
         long confirmedMillis,
-        boolean isAgreed, int clockCount) {
+        boolean isAgreed,
+        int clockCount) {
     private static final long MAX_AGREED_SKEW_MILLIS = 60_000;
 
     /** {@code readings} has at least one element, and all are of the same instant. */
@@ -52,7 +53,8 @@ public record GroupTime(
                         ? 0
                         : sortTimes(confirmed, ClockReading::getEarlierMillis)[confirmed.size() - 2]
                                 - ProcessClock.MAX_SLEWED_MILLIS,
-                confirmedAgreeingCount >= 2, readings.size());
+                confirmedAgreeingCount >= 2,
+                readings.size());
     }
 
     private static boolean isNear(ClockReading reading, long timeMillis) {

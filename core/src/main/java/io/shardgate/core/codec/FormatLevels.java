@@ -17,9 +17,9 @@ public final class FormatLevels {
     public static final int SPLIT_REQUEST_RECORDS = 3;
 
     /** The first level at which a key may have a deadline, and a hash tag may be erased. */
-public static final int EXPIRY = 4;
+    public static final int EXPIRY = 4;
 
-/** The first level with the continuous backup, and with restores from its archive. */
+    /** The first level with the continuous backup, and with restores from its archive. */
     public static final int BACKUP = 4;
 
     /** The first level at which a storage node stores each state file twice. An earlier release would update only one copy. */

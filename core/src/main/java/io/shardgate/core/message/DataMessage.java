@@ -223,9 +223,9 @@ public sealed interface DataMessage extends Message {
         /** The group lacks the disk space for the write, whose request ID stays unused. The client gets NOSPACE at once. */
         @Tag(20)
         NO_SPACE,
-/** The read has met an expired key, or needs the remaining time of a key. Try the primary. */
-@Tag(value = 31, level = 4)
-NEEDS_GROUP_TIME,
+        /** The read has met an expired key, or needs the remaining time of a key. Try the primary. */
+        @Tag(value = 31, level = 4)
+        NEEDS_GROUP_TIME,
         /** The request's timeout elapsed before it could start. */
         @Tag(21)
         EXPIRED

@@ -20,7 +20,7 @@ public final class RowTables {
     public static final byte FORMAT_1_BODIES = 'B';
     public static final byte DELETIONS = 'D';
     public static final byte DEADLINES = 'E';
-public static final byte FORMAT_1_FIELDS = 'F';
+    public static final byte FORMAT_1_FIELDS = 'F';
     public static final byte HEADS = 'H';
     public static final byte CHUNKS = 'J';
     public static final byte FORMAT_1_HEADS = 'K';

@@ -1,10 +1,10 @@
 package io.shardgate.protocol.command;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
+import org.jspecify.annotations.Nullable;
 
 /** Reads keywords and numbers from arguments by Redis's rules. */
 public final class Arguments {
@@ -38,12 +38,16 @@ public final class Arguments {
     }
 
     /** Returns the element of {@code keywords} whose name is {@code argument}, in any case. */
-public static <T extends Enum<T>> @Nullable T findKeyword(byte[] argument, T[] keywords) {
- for (T keyword : keywords) { if (isKeyword(argument, keyword.name())) { return keyword; } }
- return null;
-}
+    public static <T extends Enum<T>> @Nullable T findKeyword(byte[] argument, T[] keywords) {
+        for (T keyword : keywords) {
+            if (isKeyword(argument, keyword.name())) {
+                return keyword;
+            }
+        }
+        return null;
+    }
 
-/** Parses a canonical signed 64-bit decimal, or throws {@link #NOT_INTEGER_ERROR}. */
+    /** Parses a canonical signed 64-bit decimal, or throws {@link #NOT_INTEGER_ERROR}. */
     public static long parseInteger(byte[] text) {
         return parseInteger(text, NOT_INTEGER_ERROR);
     }

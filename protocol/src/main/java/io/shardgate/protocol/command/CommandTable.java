@@ -83,9 +83,9 @@ public final class CommandTable {
             case HINCRBY -> Arguments.parseInteger(arguments[3]);
             case INCRBY, DECRBY, REQUIREVERSION, WATCHED -> Arguments.parseInteger(arguments[2]);
             case SET -> SetOptions.parseOptions(arguments);
-case SETEX, PSETEX -> SetOptions.parseTimeArgument(command.type(), arguments);
-case GETEX -> SetOptions.parseOptions(command.type(), arguments, 2);
-case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT -> ExpireOptions.parseOptions(command.type(), arguments);
+            case SETEX, PSETEX -> SetOptions.parseTimeArgument(command.type(), arguments);
+            case GETEX -> SetOptions.parseOptions(command.type(), arguments, 2);
+            case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT -> ExpireOptions.parseOptions(command.type(), arguments);
             case HSCAN -> ScanCursors.parseCursor(arguments[2]);
             case SCAN -> {
                 ScanCursors.parseKeyCursor(arguments[1]);

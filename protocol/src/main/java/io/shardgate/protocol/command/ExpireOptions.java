@@ -7,7 +7,12 @@ import java.util.Set;
 /** The arguments of {@code EXPIRE}, {@code PEXPIRE}, {@code EXPIREAT} and {@code PEXPIREAT}. */
 public record ExpireOptions(ExpiryTime time, Set<Condition> conditions) {
     /** A condition on the key's current deadline. */
-    public enum Condition { NX, XX, GT, LT }
+    public enum Condition {
+        NX,
+        XX,
+        GT,
+        LT
+    }
 
     public static ExpireOptions parseOptions(CommandType type, byte[][] arguments) {
         Set<Condition> conditions = EnumSet.noneOf(Condition.class);

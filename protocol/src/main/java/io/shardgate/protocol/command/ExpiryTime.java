@@ -1,6 +1,5 @@
 package io.shardgate.protocol.command;
 
-
 /**
  * The time argument of an expiry command or option.
  *
@@ -8,7 +7,12 @@ package io.shardgate.protocol.command;
  */
 public record ExpiryTime(CommandType command, long millis, boolean isRelative) {
     /** The unit and origin of the argument, named after its option of {@code SET}. */
-    public enum Format { EX, PX, EXAT, PXAT }
+    public enum Format {
+        EX,
+        PX,
+        EXAT,
+        PXAT
+    }
 
     public static ExpiryTime parseTime(CommandType command, Format format, byte[] argument) {
         long value = Arguments.parseInteger(argument);

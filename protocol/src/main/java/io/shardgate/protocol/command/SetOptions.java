@@ -10,15 +10,33 @@ import org.jspecify.annotations.Nullable;
  * @param expectedValue the argument of {@code IFEQ}
  * @param keepsDeadline whether the key's deadline stays; otherwise {@code expiry} replaces it, or it is removed
  */
-public record SetOptions(boolean requiresAbsentKey, boolean requiresExistingKey, byte @Nullable [] expectedValue, boolean returnsOldValue, boolean keepsDeadline, @Nullable ExpiryTime expiry) {
+public record SetOptions(
+        boolean requiresAbsentKey,
+        boolean requiresExistingKey,
+        byte @Nullable [] expectedValue,
+        boolean returnsOldValue,
+        boolean keepsDeadline,
+        @Nullable ExpiryTime expiry) {
     public static final SetOptions NONE = new SetOptions(false, false, null, false, false, null);
 
     /** Different options of one group exclude each other. */
-    private enum Group { CONDITION, REPLY, DEADLINE }
+    private enum Group {
+        CONDITION,
+        REPLY,
+        DEADLINE
+    }
 
     private enum Option {
-        NX(Group.CONDITION, 0), XX(Group.CONDITION, 0), IFEQ(Group.CONDITION, 1), GET(Group.REPLY, 0),
-        KEEPTTL(Group.DEADLINE, 0), PERSIST(Group.DEADLINE, 0), EX(Group.DEADLINE, 1), PX(Group.DEADLINE, 1), EXAT(Group.DEADLINE, 1), PXAT(Group.DEADLINE, 1);
+        NX(Group.CONDITION, 0),
+        XX(Group.CONDITION, 0),
+        IFEQ(Group.CONDITION, 1),
+        GET(Group.REPLY, 0),
+        KEEPTTL(Group.DEADLINE, 0),
+        PERSIST(Group.DEADLINE, 0),
+        EX(Group.DEADLINE, 1),
+        PX(Group.DEADLINE, 1),
+        EXAT(Group.DEADLINE, 1),
+        PXAT(Group.DEADLINE, 1);
 
         final Group group;
         final int valueCount;
@@ -58,7 +76,8 @@ public record SetOptions(boolean requiresAbsentKey, boolean requiresExistingKey,
                 values.put(option.group, arguments[++i]);
             }
         }
-        Option deadline = options.getOrDefault(Group.DEADLINE, type == CommandType.GETEX ? Option.KEEPTTL : Option.PERSIST);
+        Option deadline =
+                options.getOrDefault(Group.DEADLINE, type == CommandType.GETEX ? Option.KEEPTTL : Option.PERSIST);
         byte[] time = values.get(Group.DEADLINE);
         return new SetOptions(
                 options.containsValue(Option.NX),
@@ -66,12 +85,15 @@ public record SetOptions(boolean requiresAbsentKey, boolean requiresExistingKey,
                 values.get(Group.CONDITION),
                 options.containsValue(Option.GET),
                 deadline == Option.KEEPTTL,
-                time == null ? null : ExpiryTime.parsePositiveTime(type, ExpiryTime.Format.valueOf(deadline.name()), time));
+                time == null
+                        ? null
+                        : ExpiryTime.parsePositiveTime(type, ExpiryTime.Format.valueOf(deadline.name()), time));
     }
 
     /** Parses the time of {@code SETEX} or {@code PSETEX}. */
     public static SetOptions parseTimeArgument(CommandType type, byte[][] arguments) {
         ExpiryTime.Format format = type == CommandType.SETEX ? ExpiryTime.Format.EX : ExpiryTime.Format.PX;
-        return new SetOptions(false, false, null, false, false, ExpiryTime.parsePositiveTime(type, format, arguments[2]));
+        return new SetOptions(
+                false, false, null, false, false, ExpiryTime.parsePositiveTime(type, format, arguments[2]));
     }
 }

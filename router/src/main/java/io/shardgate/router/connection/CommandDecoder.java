@@ -208,8 +208,9 @@ final class CommandDecoder {
             }
             case PING -> addOrQueueReply(LocalCommands.executePing(arguments));
             case ECHO -> addOrQueueReply(LocalCommands.encodeBulkString(arguments[1]));
-            case TIME -> addOrQueueReply(LocalCommands.encodeTime(router.getEnvironment().getWallClockMillis()));
-case SELECT -> addOrQueueReply(LocalCommands.executeSelect(arguments));
+            case TIME ->
+                addOrQueueReply(LocalCommands.encodeTime(router.getEnvironment().getWallClockMillis()));
+            case SELECT -> addOrQueueReply(LocalCommands.executeSelect(arguments));
             case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
             case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments));
             case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));

@@ -21,9 +21,14 @@ final class LocalCommands {
     }
 
     static byte[] encodeTime(long timeMillis) {
-return new RespWriter().writeArrayHeader(2).writeBulkString(Long.toString(timeMillis / 1_000)).writeBulkString(Long.toString(timeMillis % 1_000 * 1_000)).toByteArray(); }
+        return new RespWriter()
+                .writeArrayHeader(2)
+                .writeBulkString(Long.toString(timeMillis / 1_000))
+                .writeBulkString(Long.toString(timeMillis % 1_000 * 1_000))
+                .toByteArray();
+    }
 
-static byte[] executeSelect(byte[][] arguments) {
+    static byte[] executeSelect(byte[][] arguments) {
         return Arguments.parseInteger(arguments[1]) == 0
                 ? RespValues.OK
                 : RespWriter.encodeError("ERR DB index is out of range");

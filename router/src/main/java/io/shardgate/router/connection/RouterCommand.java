@@ -17,7 +17,7 @@ enum RouterCommand {
     TOKENMERGE(-2),
     PING(-1),
     ECHO(2),
-TIME(1),
+    TIME(1),
     HELLO(-1),
     AUTH(-2),
     QUIT(-1),

@@ -95,7 +95,7 @@ final class RequestErrors {
             case NO_SPACE -> "the group is out of disk space";
             case EXPIRED -> "the request expired in a queue of the storage node";
             case NEEDS_GROUP_TIME -> "only a primary with a follower can judge the deadline of a key";
-case STALLED -> "the storage node has stalled";
+            case STALLED -> "the storage node has stalled";
             case OUTCOME_UNKNOWN -> "the primary lost its term";
         };
     }

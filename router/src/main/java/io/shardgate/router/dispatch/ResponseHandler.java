@@ -155,7 +155,9 @@ public final class ResponseHandler {
 
             placement.recordRefusal(node, reason, nowNanos);
             request.failedRoles |= node.role.getBit();
-if (reason == RefusalReason.NEEDS_GROUP_TIME) { request.failedRoles |= Role.SYNC_FOLLOWER.getBit() | Role.ASYNC_FOLLOWER.getBit(); }
+            if (reason == RefusalReason.NEEDS_GROUP_TIME) {
+                request.failedRoles |= Role.SYNC_FOLLOWER.getBit() | Role.ASYNC_FOLLOWER.getBit();
+            }
             dispatcher.routeRequest(request, nowNanos);
         } else if (request.hasNewEpoch(routes)) {
             dispatcher.routeRequest(request, nowNanos);

@@ -23,7 +23,7 @@ public abstract class Host {
     private String address;
     private @Nullable SimulatedProcess process;
     private long clockOffsetMillis;
-private boolean hasHadWrongClock;
+    private boolean hasHadWrongClock;
     private long taskDelayNanos;
     private int maxFormatLevel = FormatLevels.MAX_SUPPORTED;
     private Location location = Location.UNKNOWN;
@@ -115,9 +115,12 @@ private boolean hasHadWrongClock;
         return START_WALL_CLOCK_MILLIS + context.scheduler().getNowNanos() / MILLISECOND + clockOffsetMillis;
     }
 
-    public final boolean hasHadWrongClock() { return hasHadWrongClock; }
+    public final boolean hasHadWrongClock() {
+        return hasHadWrongClock;
+    }
 
-public final void setClockOffsetMillis(long clockOffsetMillis) { hasHadWrongClock |= clockOffsetMillis != 0;
+    public final void setClockOffsetMillis(long clockOffsetMillis) {
+        hasHadWrongClock |= clockOffsetMillis != 0;
         this.clockOffsetMillis = clockOffsetMillis;
     }
 

@@ -1,18 +1,19 @@
 package io.shardgate.simulator.workload;
 
-import java.util.function.Consumer;
-import java.util.TreeSet;
-import java.util.Set;
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.Scheduler;
+import io.shardgate.simulator.runtime.SeededRandom;
 import java.util.ArrayList;
 import java.util.List;
-import io.shardgate.simulator.runtime.InvariantViolation;
-import io.shardgate.simulator.runtime.SeededRandom;
-import io.shardgate.simulator.runtime.Scheduler;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.simulator.cluster.SimulatedCluster;
-import io.shardgate.simulator.cluster.RouterConnection;
-import io.shardgate.simulator.cluster.Reply;
-import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Creates keys with deadlines, and reads and extends them from concurrent sessions. No key is created twice, so a key must never return once it
@@ -59,7 +60,8 @@ public final class ExpiringKeys {
         }
         Set<String> storedKeys = new TreeSet<>();
         keys.forEach(key -> key.scanUntilAbsent(storedKeys));
-        cluster.waitUntilResolved(() -> storedKeys.stream().findFirst().map(key -> "the sweep has not deleted key=" + key));
+        cluster.waitUntilResolved(
+                () -> storedKeys.stream().findFirst().map(key -> "the sweep has not deleted key=" + key));
     }
 
     private long countWrongClocks() {
@@ -67,12 +69,13 @@ public final class ExpiringKeys {
     }
 
     private void sendCommand(String command, Consumer<Reply> callback) {
-        RouterConnection.sendSingleCommand(random.chooseElement(cluster.getRouters()), List.of(command.split(" ", -1)), reply -> {
-            if (reply.isError()) {
-                Commands.checkError(reply);
-            }
-            callback.accept(reply);
-        });
+        RouterConnection.sendSingleCommand(
+                random.chooseElement(cluster.getRouters()), List.of(command.split(" ", -1)), reply -> {
+                    if (reply.isError()) {
+                        Commands.checkError(reply);
+                    }
+                    callback.accept(reply);
+                });
     }
 
     private String createRequestOption() {
@@ -126,7 +129,8 @@ public final class ExpiringKeys {
             }
             Step step = random.chooseElement(List.of(Step.values()));
             long startNanos = scheduler.getNowNanos();
-            boolean mustBeAbsent = hasSeenAbsence || ((step.isWrite() || step == Step.FRESH_READ) && firstAbsenceNanos < startNanos);
+            boolean mustBeAbsent =
+                    hasSeenAbsence || ((step.isWrite() || step == Step.FRESH_READ) && firstAbsenceNanos < startNanos);
             String command = (step.isWrite() ? createRequestOption() + " " : "") + step.template.replace("@", key);
             sendCommand("SESSION " + token + " " + command, reply -> {
                 if (reply.isError()) {
@@ -134,7 +138,9 @@ public final class ExpiringKeys {
                     return;
                 }
                 boolean isAbsent = reply.getElement(1).toString().equals(step.absenceReply);
-                cluster.getContext().coverage().countEvent("client.expiry." + step + (isAbsent ? ".absent" : ".present"));
+                cluster.getContext()
+                        .coverage()
+                        .countEvent("client.expiry." + step + (isAbsent ? ".absent" : ".present"));
                 if (isAbsent) {
                     firstAbsenceNanos = Math.min(firstAbsenceNanos, scheduler.getNowNanos());
                 } else if (mustBeAbsent) {
@@ -143,7 +149,10 @@ public final class ExpiringKeys {
                     minDeadlineNanos = Math.max(minDeadlineNanos, startNanos + Step.EXTENSION_MILLIS * MILLISECOND);
                 }
                 if (firstAbsenceNanos < minDeadlineNanos - ROUNDING_NANOS && countWrongClocks() <= 1) {
-                    throw new InvariantViolation("NoEarlyExpiry", "key=" + key + " has firstAbsenceNanos=" + firstAbsenceNanos + " and minDeadlineNanos=" + minDeadlineNanos);
+                    throw new InvariantViolation(
+                            "NoEarlyExpiry",
+                            "key=" + key + " has firstAbsenceNanos=" + firstAbsenceNanos + " and minDeadlineNanos="
+                                    + minDeadlineNanos);
                 }
                 scheduleStep(reply.getElement(0).getText(), hasSeenAbsence || isAbsent, remainingCount);
             });

@@ -1,22 +1,22 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.commands.ReadResult;
+import io.shardgate.commands.keyspace.ExecutionContext;
+import io.shardgate.commands.keyspace.ObservedDeadlines;
+import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
-import java.util.stream.Stream;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import io.shardgate.commands.keyspace.ObservedDeadlines;
-import io.shardgate.commands.ReadResult;
-import io.shardgate.commands.keyspace.ExecutionContext;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.Message;
-import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.storage.runtime.NodeContext;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,11 @@ final class ExpiredReads {
     /** Null unless this node is a serving primary. */
     private @Nullable ExpiryClock clock;
 
-    ExpiredReads(NodeContext context, Responder responder, BiConsumer<Peer, DataRequest> writeSubmitter, Consumer<StorageRequest> readSubmitter) {
+    ExpiredReads(
+            NodeContext context,
+            Responder responder,
+            BiConsumer<Peer, DataRequest> writeSubmitter,
+            Consumer<StorageRequest> readSubmitter) {
         this.context = context;
         this.responder = responder;
         this.writeSubmitter = writeSubmitter;
@@ -61,7 +65,8 @@ final class ExpiredReads {
             return false;
         }
         long groupMillis = getExpiryMillis();
-        List<byte[]> expiredKeys = deadlines.listExpiredKeys(groupMillis != 0 ? groupMillis : context.clock().getTimeMillis(context.getNanoTime()));
+        List<byte[]> expiredKeys = deadlines.listExpiredKeys(
+                groupMillis != 0 ? groupMillis : context.clock().getTimeMillis(context.getNanoTime()));
         if (expiredKeys.isEmpty() && !deadlines.lacksGroupTime()) {
             return false;
         }
@@ -79,10 +84,27 @@ final class ExpiredReads {
 
     private void deleteKeys(StorageRequest read, List<byte[]> keys) {
         DataRequest request = read.request;
-        byte[][] arguments = Stream.concat(Stream.of(COMMAND_NAME), keys.stream().limit(MAX_DELETED_KEY_COUNT)).toArray(byte[][]::new);
+        byte[][] arguments = Stream.concat(
+                        Stream.of(COMMAND_NAME), keys.stream().limit(MAX_DELETED_KEY_COUNT))
+                .toArray(byte[][]::new);
         // The request ID is not stored. It only lets the concurrent reads of one key share a deletion.
-        writeSubmitter.accept(new DeletionListener(read), new DataRequest(request.callId(), request.clusterId(), request.shardId(), request.generation(), request.term(),
-            DataMessage.NO_SEQUENCE, false, keys.getFirst(), arguments, DataMessage.NO_SEQUENCE, 0, false, request.flowId(), request.timeoutMillis()));
+        writeSubmitter.accept(
+                new DeletionListener(read),
+                new DataRequest(
+                        request.callId(),
+                        request.clusterId(),
+                        request.shardId(),
+                        request.generation(),
+                        request.term(),
+                        DataMessage.NO_SEQUENCE,
+                        false,
+                        keys.getFirst(),
+                        arguments,
+                        DataMessage.NO_SEQUENCE,
+                        0,
+                        false,
+                        request.flowId(),
+                        request.timeoutMillis()));
     }
 
     /** Receives the answer to the deletion for which a read waits. */

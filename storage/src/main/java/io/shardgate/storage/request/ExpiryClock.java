@@ -1,9 +1,9 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.core.clock.GroupClock;
+import io.shardgate.core.clock.GroupTime;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.storage.state.GroupState;
-import io.shardgate.core.clock.GroupTime;
-import io.shardgate.core.clock.GroupClock;
 
 /**
  * The times by which the primary of one term sets and compares deadlines. No single wrong clock makes a key expire early, and none
@@ -44,7 +44,9 @@ final class ExpiryClock {
         GroupTime group = groupClock.getTime();
         long ageMillis = getAgeMillis();
         long maxMillis = group.clockCount() >= 2 ? group.latestMillis() + ageMillis : Long.MAX_VALUE;
-        return isEnabled() ? Math.clamp(routerOffsetMillis + uptimeMillis, group.deadlineBaseMillis() + ageMillis, maxMillis) : 0;
+        return isEnabled()
+                ? Math.clamp(routerOffsetMillis + uptimeMillis, group.deadlineBaseMillis() + ageMillis, maxMillis)
+                : 0;
     }
 
     private long getAgeMillis() {

@@ -1,17 +1,17 @@
 package io.shardgate.storage.request;
 
-import java.util.function.IntPredicate;
-import java.util.function.BooleanSupplier;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.commands.ExpirySweep;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.storage.shard.StoreView;
+import io.shardgate.storage.replication.RestartSkips;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ExpiryCursor;
+import io.shardgate.storage.shard.StoreView;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
-import io.shardgate.storage.runtime.NodeContext;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * Deletes the expired keys that no command uses, in one term. A batch is computed at the end of the log on a worker thread, and is logged only
@@ -57,7 +57,10 @@ final class ExpirySweeper {
     }
 
     private static boolean isDue(DueShard candidate, long timeMillis) {
-        return timeMillis != 0 && candidate.isWritable.getAsBoolean() && !candidate.shard.isDamaged() && candidate.shard.getReplica().getExpiryCursor().isDue(timeMillis);
+        return timeMillis != 0
+                && candidate.isWritable.getAsBoolean()
+                && !candidate.shard.isDamaged()
+                && candidate.shard.getReplica().getExpiryCursor().isDue(timeMillis);
     }
 
     private void runNextBatch() {
@@ -69,7 +72,9 @@ final class ExpirySweeper {
         if (!isRunning) {
             return;
         }
-        if (data.replicas().isTailAbove(0.5) || appender.primary().getUncommittedBytes() > 2L * context.node().settings().getChunkBytes()) {
+        if (data.replicas().isTailAbove(0.5)
+                || appender.primary().getUncommittedBytes()
+                        > 2L * context.node().settings().getChunkBytes()) {
             context.node().environment().scheduleTask(MAX_PAUSE_NANOS, this::runNextBatch);
         } else {
             runBatch(dueShardsById.pollFirstEntry().getValue(), timeMillis);
@@ -84,20 +89,26 @@ final class ExpirySweeper {
         ExpiryCursor cursor = due.shard.getReplica().getExpiryCursor();
         byte[] fromRowKey = cursor.takeBound();
         StoreView view = due.shard.getReplica().openAppendedView(Long.MAX_VALUE);
-        view.runTask(WorkerLane.READ, () -> context.engine().sweepExpiredKeys(view, timeMillis, fromRowKey, maxKeyCount, isOwnSlot), batch -> {
-            boolean isValid = batch.isPresent()
-                    && due.isWritable.getAsBoolean()
-                    && !context.locks().isShardLocked(shardId)
-                    && view.isUnchangedIn(due.shard.getReplica());
-            cursor.lowerBound(isValid ? logBatch(due.shard, batch.orElseThrow()) : fromRowKey);
-            view.closeView();
-            batchKeyCount = Math.clamp(isValid ? 2L * maxKeyCount : maxKeyCount / 2, 1, MAX_BATCH_KEY_COUNT);
-            if (cursor.isDue(timeMillis)) {
-                dueShardsById.putIfAbsent(shardId, due);
-            }
-            long pauseNanos = Math.clamp(PAUSE_FACTOR * (context.node().getNanoTime() - startNanos), NodeContext.MILLISECOND, MAX_PAUSE_NANOS);
-            context.node().environment().scheduleTask(pauseNanos, this::runNextBatch);
-        });
+        view.runTask(
+                WorkerLane.READ,
+                () -> context.engine().sweepExpiredKeys(view, timeMillis, fromRowKey, maxKeyCount, isOwnSlot),
+                batch -> {
+                    boolean isValid = batch.isPresent()
+                            && due.isWritable.getAsBoolean()
+                            && !context.locks().isShardLocked(shardId)
+                            && view.isUnchangedIn(due.shard.getReplica());
+                    cursor.lowerBound(isValid ? logBatch(due.shard, batch.orElseThrow()) : fromRowKey);
+                    view.closeView();
+                    batchKeyCount = Math.clamp(isValid ? 2L * maxKeyCount : maxKeyCount / 2, 1, MAX_BATCH_KEY_COUNT);
+                    if (cursor.isDue(timeMillis)) {
+                        dueShardsById.putIfAbsent(shardId, due);
+                    }
+                    long pauseNanos = Math.clamp(
+                            PAUSE_FACTOR * (context.node().getNanoTime() - startNanos),
+                            NodeContext.MILLISECOND,
+                            MAX_PAUSE_NANOS);
+                    context.node().environment().scheduleTask(pauseNanos, this::runNextBatch);
+                });
     }
 
     /** Returns the row at which the next batch starts. */

@@ -1,10 +1,10 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.commands.keyspace.ExecutionContext;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
+import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
@@ -43,7 +43,7 @@ final class ReadExecutor {
     private final Responder responder;
     private final RoleManager roles;
     private final WorkerQueues workers;
-private final ExpiredReads expiredReads;
+    private final ExpiredReads expiredReads;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
@@ -51,7 +51,13 @@ private final ExpiredReads expiredReads;
     private final LongConsumer workerReadCounter;
 
     ReadExecutor(
-            NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers, ExpiredReads expiredReads) { this.expiredReads = expiredReads;
+            NodeContext context,
+            CommandEngine engine,
+            Responder responder,
+            RoleManager roles,
+            WorkerQueues workers,
+            ExpiredReads expiredReads) {
+        this.expiredReads = expiredReads;
         this.environment = context.environment();
         this.workers = workers;
         this.slowResults = new SlowReadResults(environment);
@@ -142,7 +148,8 @@ private final ExpiredReads expiredReads;
                         ? MAX_DECODED_READ_BYTES
                         : StoreView.MAX_PLAYER_BYTES;
         try {
-            ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments, expiredReads.createContext(call));
+            ReadResult result = engine.executeRead(
+                    replica.createCommittedReader(maxBytes), arguments, expiredReads.createContext(call));
             sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
@@ -201,7 +208,7 @@ private final ExpiredReads expiredReads;
         }
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
         ExecutionContext context = expiredReads.createContext(call);
-view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, context), result -> {
+        view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, context), result -> {
             if (result.isPresent()) {
                 // The reply of a watch is the sequence itself, which changes without its rows.
                 if (!isCommand(arguments, "SHARDWATCH")) {
@@ -228,8 +235,12 @@ view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments
     }
 
     private void sendResult(
-            StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) { if (expiredReads.interceptResult(call, result)) { releaseDuplicates(call, replica, sequence, null); return; }
-readCounter.accept(1);
+            StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
+        if (expiredReads.interceptResult(call, result)) {
+            releaseDuplicates(call, replica, sequence, null);
+            return;
+        }
+        readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);
         }

@@ -60,7 +60,7 @@ public final class RequestHandler {
     private final WriteContext writeContext;
     private final PendingReplies pendingReplies;
     private final ReadExecutor reads;
-private final ExpiredReads expiredReads;
+    private final ExpiredReads expiredReads;
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
@@ -116,8 +116,9 @@ private final ExpiredReads expiredReads;
         this.pendingReplies =
                 new PendingReplies(responder, plainWrites, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
-        this.expiredReads = new ExpiredReads(context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
-this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads);
+        this.expiredReads = new ExpiredReads(
+                context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
+        this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads);
     }
 
     public void handleRequest(Peer router, DataRequest request) {
@@ -164,15 +165,15 @@ this.reads = new ReadExecutor(context, engine, responder, roles, workers, expire
 
     public void startServing(Primary primary, ShardAccess access) {
         serving = new Serving(primary, new WriteExecutor(writeContext, data, primary, pendingReplies), access);
-expiredReads.setClock(serving.writes().getExpiryClock());
+        expiredReads.setClock(serving.writes().getExpiryClock());
         heldCalls.requestRetry();
     }
 
     public void stopServing() {
         pendingReplies.refuseReplies();
         serving = null;
-expiredReads.setClock(null);
-isHoldingWrites = false;
+        expiredReads.setClock(null);
+        isHoldingWrites = false;
     }
 
     /**

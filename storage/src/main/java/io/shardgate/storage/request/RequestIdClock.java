@@ -13,14 +13,15 @@ import io.shardgate.storage.runtime.NodeContext;
 final class RequestIdClock {
     private final NodeContext context;
     private final GroupClock groupClock;
-private final ExpiryClock expiryClock;
+    private final ExpiryClock expiryClock;
 
     /** The time of the router that sent the last write, or 0 before the first write. */
     private long lastRouterMillis;
 
     private long lastWriteUptimeMillis;
 
-    RequestIdClock(NodeContext context, GroupClock groupClock, ExpiryClock expiryClock) { this.expiryClock = expiryClock;
+    RequestIdClock(NodeContext context, GroupClock groupClock, ExpiryClock expiryClock) {
+        this.expiryClock = expiryClock;
         this.context = context;
         this.groupClock = groupClock;
     }
@@ -41,7 +42,10 @@ private final ExpiryClock expiryClock;
         return new TimeBounds(
                 group.timeMillis(),
                 Math.min(Math.max(group.earliestMillis(), group.confirmedMillis()), routerMillis),
-                group.isAgreed() ? group.timeMillis() : Math.max(latestMillis, routerMillis), group.isAgreed(), expiryClock.getExpiryMillis(), expiryClock.computeDeadlineBase(call.request.routerTimeMillis()));
+                group.isAgreed() ? group.timeMillis() : Math.max(latestMillis, routerMillis),
+                group.isAgreed(),
+                expiryClock.getExpiryMillis(),
+                expiryClock.computeDeadlineBase(call.request.routerTimeMillis()));
     }
 
     /** Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. */

@@ -61,7 +61,8 @@ final class SlowReadResults {
                 ? Math.min(MILLISECONDS.toNanos(timeoutMillis), AdmissionLimits.REQUEST_TIMEOUT_NANOS)
                 : AdmissionLimits.REQUEST_TIMEOUT_NANOS;
         long nowNanos = environment.getNanoTime();
-        if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR || (result.deadlines() != null && result.deadlines().dependsOnTime())) {
+        if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR
+                || (result.deadlines() != null && result.deadlines().dependsOnTime())) {
             return;
         }
         entries.add(new Entry(

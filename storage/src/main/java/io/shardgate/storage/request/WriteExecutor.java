@@ -28,8 +28,8 @@ final class WriteExecutor {
     private final PendingReplies pendingReplies;
     private final WriteAppender appender;
     private final RequestIdClock clock;
-private final ExpiryClock expiryClock;
-private final ExpirySweeper sweeper;
+    private final ExpiryClock expiryClock;
+    private final ExpirySweeper sweeper;
     /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
     private final Set<WriteOperation> chunkOwners = new LinkedHashSet<>();
 
@@ -41,8 +41,8 @@ private final ExpirySweeper sweeper;
         this.pendingReplies = pendingReplies;
         appender = new WriteAppender(primary, context.metrics(), context.node().space());
         expiryClock = new ExpiryClock(primary.getGroupClock(), data.state());
-clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
-sweeper = new ExpirySweeper(context, data, appender, expiryClock);
+        clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
+        sweeper = new ExpirySweeper(context, data, appender, expiryClock);
         maintenance = new ShardMaintenance(context, data.replicas(), appender);
     }
 
@@ -109,12 +109,14 @@ sweeper = new ExpirySweeper(context, data, appender, expiryClock);
         maintenance.logCleanup(
                 shard, isWritable, reader -> context.engine().discardUnreferencedChunks(reader, usedSequences));
         maintenance.startConversion(shard, isWritable);
-sweeper.startSweep(shard, isWritable);
+        sweeper.startSweep(shard, isWritable);
     }
 
-    ExpiryClock getExpiryClock() { return expiryClock; }
+    ExpiryClock getExpiryClock() {
+        return expiryClock;
+    }
 
-private WriteOperation getOperation(StorageRequest call) {
+    private WriteOperation getOperation(StorageRequest call) {
         if (call.operation == null) {
             call.operation = new WriteOperation(context, call);
         }

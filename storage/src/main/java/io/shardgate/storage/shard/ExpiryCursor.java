@@ -1,8 +1,8 @@
 package io.shardgate.storage.shard;
 
-import java.util.Arrays;
-import io.shardgate.core.row.RowTables;
 import io.shardgate.commands.keyspace.DeadlineIndex;
+import io.shardgate.core.row.RowTables;
+import java.util.Arrays;
 
 /**
  * A lower bound on the rows of one replica's {@link DeadlineIndex}, uncommitted ones included, except while a sweep has taken it.

@@ -11,7 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A store, and what a replica reads from it once, on the thread that opens it. */
-record OpenedStore(ShardStore store, StoreSnapshot snapshot, RequestIdFilter requestIds, boolean hasFormat1Rows, boolean hasDeadlines) {
+record OpenedStore(
+        ShardStore store,
+        StoreSnapshot snapshot,
+        RequestIdFilter requestIds,
+        boolean hasFormat1Rows,
+        boolean hasDeadlines) {
     /** Closes {@code store} if it is damaged. */
     static OpenedStore inspectStore(ShardStore store, StorageSettings settings, long timeMillis) {
         StoreSnapshot snapshot = null;
@@ -21,7 +26,8 @@ record OpenedStore(ShardStore store, StoreSnapshot snapshot, RequestIdFilter req
                     store,
                     snapshot,
                     new RequestIdFilter(snapshot, timeMillis, settings.tailBytes() / 4),
-                    hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS), hasRows(snapshot, RowTables.DEADLINES));
+                    hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS),
+                    hasRows(snapshot, RowTables.DEADLINES));
         } catch (StoreDamageException e) {
             if (snapshot != null) {
                 snapshot.closeSnapshot();

@@ -31,7 +31,7 @@ final class ReplicaCache {
     private final int replicaId;
     private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
-private final ExpiryCursor expiryCursor;
+    private final ExpiryCursor expiryCursor;
     /** Learns the key of each head or page that a command or an applied write did not find in the cache. */
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
@@ -52,7 +52,7 @@ private final ExpiryCursor expiryCursor;
         this.replicaId = replicaId;
         this.prefetcher = cache.createPrefetcher();
         this.requestIds = store.requestIds();
-this.expiryCursor = new ExpiryCursor(store.hasDeadlines());
+        this.expiryCursor = new ExpiryCursor(store.hasDeadlines());
         this.mayHaveFormat1Rows = store.hasFormat1Rows();
         this.missListener = missListener;
     }
@@ -61,9 +61,11 @@ this.expiryCursor = new ExpiryCursor(store.hasDeadlines());
         return replicaId;
     }
 
-    ExpiryCursor getExpiryCursor() { return expiryCursor; }
+    ExpiryCursor getExpiryCursor() {
+        return expiryCursor;
+    }
 
-RequestIdFilter getRequestIds() {
+    RequestIdFilter getRequestIds() {
         return requestIds;
     }
 
@@ -110,7 +112,10 @@ RequestIdFilter getRequestIds() {
             TailChange next = write.changes.get(i);
             byte table = next.key[0];
             if (table == RowTables.EXPIRING_REQUESTS && next.change.kind() != RowChange.Kind.DISCARD_RANGE) {
-                requestIds.addRecord(next.key, next.keyHash); } else if (table == RowTables.DEADLINES && next.change.kind() == RowChange.Kind.PUT_UNCACHED) { expiryCursor.lowerBound(next.key); } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
+                requestIds.addRecord(next.key, next.keyHash);
+            } else if (table == RowTables.DEADLINES && next.change.kind() == RowChange.Kind.PUT_UNCACHED) {
+                expiryCursor.lowerBound(next.key);
+            } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
                 mayHaveFormat1Rows = true;
             }
         }

@@ -108,9 +108,11 @@ public final class ShardReplica {
     }
 
     /** Requires that the replica is not damaged. */
-public ExpiryCursor getExpiryCursor() { return getRows().cache().getExpiryCursor(); }
+    public ExpiryCursor getExpiryCursor() {
+        return getRows().cache().getExpiryCursor();
+    }
 
-/** Adds a write that may be uncommitted. */
+    /** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
         if (write.sequence() <= appendedSequence) {
             throw new IllegalStateException(
@@ -170,7 +172,7 @@ public ExpiryCursor getExpiryCursor() { return getRows().cache().getExpiryCursor
         discardCount++;
         if (rows != null && appendedSequence > committedSequence) {
             rows.tail().removeWritesAfter(committedSequence);
-getExpiryCursor().resetBound();
+            getExpiryCursor().resetBound();
         }
         appendedSequence = committedSequence;
     }
