@@ -34,6 +34,7 @@ import io.shardgate.protocol.command.InternalCommands;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,11 +64,16 @@ public final class CommandEngine {
     }
 
     public ReadResult executeRead(RecordReader reader, byte[][] arguments) {
-        return executeRead(reader, arguments, Long.MAX_VALUE);
+        return executeRead(reader, arguments, ExecutionContext.WITHOUT_TIME);
     }
 
-    /** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
-    public ReadResult executeRead(RecordReader reader, byte[][] arguments, long requiredSequence) {
+    /** The read also returns expired keys, so the caller must check {@link ReadResult#deadlines}. */
+    public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context) {
+return executeRead(reader, arguments, context, Long.MAX_VALUE);
+}
+
+/** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
+public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context, long requiredSequence) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
@@ -78,20 +84,15 @@ public final class CommandEngine {
         if (command.type() == CommandType.GETREPLY) {
             return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
         }
-        Keyspace keyspace = createKeyspace(rows, ExecutionContext.WITHOUT_TIME);
-        keyspace.ignoreLocksAfter(requiredSequence);
+        Keyspace keyspace = createKeyspace(rows, context);
         CommandExecution execution = new CommandExecution(keyspace);
-        try {
-            byte[] reply = execution.executeCommand(command);
-            return new ReadResult(
-                    reply,
-                    execution.getObservedSequence(),
-                    execution.getScannedKeyCount(),
-                    null,
-                    keyspace.hasIgnoredLock());
-        } catch (KeyLockedException conflict) {
-            return new ReadResult(RespValues.NULL, 0, 0, conflict.getLock(), false);
-        }
+        keyspace.ignoreLocksAfter(requiredSequence);
+try {
+byte[] reply = execution.executeCommand(command);
+return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount(), keyspace.getObservedDeadlines(), null, keyspace.hasIgnoredLock());
+} catch (KeyLockedException conflict) {
+return new ReadResult(RespValues.NULL, 0, 0, null, conflict.getLock(), false);
+}
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
@@ -130,6 +131,13 @@ public final class CommandEngine {
         return Format1Conversion.convertNextRows(reader, limits, cursor, maxBytes);
     }
 
+    /** Returns the deletion of up to {@code maxKeyCount} keys that have expired at {@code timeMillis}, from the index row {@code fromRowKey} on. */
+    public ExpirySweep sweepExpiredKeys(
+            RecordReader reader, long timeMillis, byte[] fromRowKey, int maxKeyCount, IntPredicate isOwnSlot) {
+        Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), new ExecutionContext(timeMillis, 0));
+        return ExpirySweep.deleteNextKeys(keyspace, fromRowKey, maxKeyCount, isOwnSlot);
+    }
+
     /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
         Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
@@ -161,7 +169,7 @@ public final class CommandEngine {
     }
 
     private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
-        return new ExecutionContext(time.timeMillis(), Arrays.hashCode(request.requestId));
+        return new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), Arrays.hashCode(request.requestId));
     }
 
     private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) {
@@ -179,6 +187,8 @@ public final class CommandEngine {
                 return new CommitExecution(admission, keyspace, request, time).executeCommand();
             } else if (command.type() == CommandType.CANCELREQUEST) {
                 reply = cancelRequest(rows, request, time);
+            } else if (command.type() == CommandType.SHARDEXPIRE) {
+                reply = execution.executeCommand(command);
             } else {
                 Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
                 if (lookup.storedRecord() != null) {

@@ -21,6 +21,7 @@ import io.shardgate.simulator.recovery.RecoverySimulation;
 import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.workload.ExpiringKeys;
 import io.shardgate.simulator.workload.Players;
 import io.shardgate.simulator.workload.StaleRouter;
 import io.shardgate.simulator.workload.TradeWorkload;
@@ -137,6 +138,10 @@ public final class Simulation {
 
         long durationNanos = random.nextLogUniform(2000 * MILLISECOND, 12 * SECOND);
         workload.startLoad(durationNanos / OPERATION_COUNT, OPERATION_COUNT);
+        ExpiringKeys expiringKeys = new ExpiringKeys(cluster, players);
+        if (Math.floorMod(seed, 2) == 0) {
+            expiringKeys.startLoad(durationNanos);
+        }
         trades.ifPresent(load -> load.startLoad(3 * durationNanos / OPERATION_COUNT));
         staleRouter.startProcess();
         faults.startInjection();
@@ -149,6 +154,7 @@ public final class Simulation {
         faults.recoverBlockedGroups();
         moves.stopMoves();
         workload.stopLoad();
+        expiringKeys.stopLoad();
         trades.ifPresent(TradeWorkload::stopLoad);
         staleRouter.killProcess();
         cluster.waitUntilResolved(() -> cluster.getAdmin().hasRunningCommand()
@@ -158,6 +164,7 @@ public final class Simulation {
         RandomPools.waitUntilAdded(cluster);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
+        expiringKeys.checkFinalState();
         trades.ifPresent(TradeWorkload::checkFinalState);
         ConvergenceChecker.waitUntilConverged(cluster);
         backup.ifPresent(RandomBackup::checkRecovery);

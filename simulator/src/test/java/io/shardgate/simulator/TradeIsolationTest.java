@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.row.RowTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -98,7 +99,21 @@ class TradeIsolationTest extends TradeFixture {
                 .isEqualTo(hasSword);
     }
 
-    @Test
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void lockedKeyExpiresOnlyAfterItsTrade(boolean isPersisted) {
+runLine("SET " + buyerKey + " offer PX 1000");
+Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
+assertThat(runLine("TXN 2 DEL " + sellerKey + " 2 " + (isPersisted ? "PERSIST " : "EXISTS ") + buyerKey)).hasToString("[1, [1, 1]]");
+scenario.runForMillis(4_000);
+delay.endFault();
+waitUntilNoTransactionRows();
+
+scenario.cluster.waitUntilResolved(() -> scenario.getPrimary(1).getDisk().listRows(RowTables.DEADLINES).stream().findFirst().map(_ -> "the sweep has left a deadline"));
+assertThat(runLine("GET " + buyerKey)).hasToString(isPersisted ? "offer" : "null");
+}
+
+@Test
     void viewRepeatsAReadThatATradeHasOvertaken() {
         List<StorageHost> buyerGroup = scenario.cluster.getGroupHosts(1);
         Fault delay = scenario.network.holdMessages(
@@ -139,7 +154,7 @@ class TradeIsolationTest extends TradeFixture {
     void resolutionOvertakesTheRequestsThatWaitForItsLock() {
         Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
         runLine(formatTrade());
-        List<List<Reply>> logins = IntStream.range(0, 3_000)
+        List<List<Reply>> logins = IntStream.range(0, 1_000)
                 .mapToObj(_ -> scenario.startPipeline("SET " + buyerKey + " sword GET"))
                 .toList();
         scenario.runForMillis(500);

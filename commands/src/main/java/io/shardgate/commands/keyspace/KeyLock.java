@@ -80,11 +80,13 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
 
     /** Restores the head as it was before the lock. */
     public void unlockKey(RowBuffer rows) {
-        byte[] header = copyHeader(Keyspace.loadRequiredRecord(rows, headKey), PREFIX_BYTES);
+        ByteBuffer record = Keyspace.loadRequiredRecord(rows, headKey);
+byte[] header = copyHeader(record, PREFIX_BYTES);
         if (header.length == 0) {
             changeHead(rows, Kind.DELETE, headKey, PLACEHOLDER_DELETION);
         } else {
-            changeHead(rows, Kind.APPEND, headKey, FieldRows.encodeFragment(header, List.of()));
+            DeadlineIndex.renewRow(rows, headKey, KeyHead.decodeHeader(new FieldRecord(record)).deadlineMillis());
+rows.appendHeader(headKey, header);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.commands.keyspace.ExecutionContext;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.backup.ChainReader;
@@ -76,7 +77,7 @@ record TradePointChecker(SimulatedCluster cluster, Players players, TradeLedger 
             byte[] key = Trade.getWalletKey(trader).getBytes(US_ASCII);
             byte[][] read = {"HGETALL".getBytes(US_ASCII), key};
             Map<String, String> wallet =
-                    Reply.parseReply(ENGINE.executeRead(rows, read, 0).reply()).getFields();
+                    Reply.parseReply(ENGINE.executeRead(rows, read, ExecutionContext.WITHOUT_TIME, 0).reply()).getFields();
             restoredTrades.or(ledger.checkWallet(trader, wallet));
             Set<String> fields = new HashSet<>(wallet.keySet());
             fields.addAll(listCommittedFields(rows, key, rowsByTrader));

@@ -1,10 +1,12 @@
 package io.shardgate.storage.request;
 
+import java.util.function.Supplier;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
+import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
@@ -43,7 +45,8 @@ final class ReadExecutor {
     private final Responder responder;
     private final RoleManager roles;
     private final WorkerQueues workers;
-    private final KeyLockWaiters lockWaiters;
+    private final ExpiredReads expiredReads;
+private final KeyLockWaiters lockWaiters;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
@@ -56,8 +59,9 @@ final class ReadExecutor {
             Responder responder,
             RoleManager roles,
             WorkerQueues workers,
-            KeyLockWaiters lockWaiters) {
-        this.lockWaiters = lockWaiters;
+            ExpiredReads expiredReads, KeyLockWaiters lockWaiters) {
+this.lockWaiters = lockWaiters;
+        this.expiredReads = expiredReads;
         this.environment = context.environment();
         this.workers = workers;
         this.slowResults = new SlowReadResults(environment);
@@ -153,8 +157,8 @@ final class ReadExecutor {
                         ? MAX_DECODED_READ_BYTES
                         : StoreView.MAX_PLAYER_BYTES;
         try {
-            ReadResult result =
-                    engine.executeRead(replica.createCommittedReader(maxBytes), arguments, call.requiredSequence);
+            ReadResult result = engine.executeRead(
+                    replica.createCommittedReader(maxBytes), arguments, expiredReads.createContext(call), call.requiredSequence);
             sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
@@ -212,27 +216,28 @@ final class ReadExecutor {
             view.enablePrefetching(miss);
         }
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
-        view.runCommand(
-                WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, call.requiredSequence), result -> {
-                    if (result.isPresent()) {
-                        // The reply of a watch is the sequence itself, which changes without its rows.
-                        if (!isCommand(arguments, "SHARDWATCH")) {
-                            slowResults.offerResult(call, replica, view, result.get());
-                        }
-                        sendResult(call, shard, replica, view.getSequence(), result.get());
-                    } else if (replica.isDamaged()) {
-                        refuseRead(call, replica, RefusalReason.DAMAGED);
-                    } else {
-                        call.recordProgress(environment.getNanoTime());
-                        submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
-                    }
-                    if (result.isPresent() && isCaching && view.getReadBytes() <= StoreView.MAX_ORDINARY_BYTES) {
-                        view.cacheRecordsAndClose(() -> permit.releasePermit(view.getReadBytes()));
-                    } else {
-                        view.closeView();
-                        permit.releasePermit(view.getReadBytes());
-                    }
-                });
+        ExecutionContext context = expiredReads.createContext(call);
+        Supplier<ReadResult> read = () -> engine.executeRead(view, arguments, context, call.requiredSequence);
+view.runCommand(WorkerLane.READ, timer, read, result -> {
+            if (result.isPresent()) {
+                // The reply of a watch is the sequence itself, which changes without its rows.
+                if (!isCommand(arguments, "SHARDWATCH")) {
+                    slowResults.offerResult(call, replica, view, result.get());
+                }
+                sendResult(call, shard, replica, view.getSequence(), result.get());
+            } else if (replica.isDamaged()) {
+                refuseRead(call, replica, RefusalReason.DAMAGED);
+            } else {
+                call.recordProgress(environment.getNanoTime());
+                submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
+            }
+            if (result.isPresent() && isCaching && view.getReadBytes() <= StoreView.MAX_ORDINARY_BYTES) {
+                view.cacheRecordsAndClose(() -> permit.releasePermit(view.getReadBytes()));
+            } else {
+                view.closeView();
+                permit.releasePermit(view.getReadBytes());
+            }
+        });
     }
 
     private static boolean isCommand(byte[][] arguments, String name) {
@@ -242,11 +247,14 @@ final class ReadExecutor {
     private void sendResult(
             StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
         if (result.blockingLock() != null) {
-            lockWaiters.addWaiter(call, result.blockingLock());
+lockWaiters.addWaiter(call, result.blockingLock());
+releaseDuplicates(call, replica, sequence, null);
+return;
+} else if (expiredReads.interceptResult(call, result)) {
             releaseDuplicates(call, replica, sequence, null);
             return;
         }
-        call.transactionSequence = replica.getTransactions().getLastSequence();
+call.transactionSequence = replica.getTransactions().getLastSequence();
         readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);

@@ -64,6 +64,7 @@ public final class RequestHandler {
     private final WriteContext writeContext;
     private final PendingReplies pendingReplies;
     private final ReadExecutor reads;
+    private final ExpiredReads expiredReads;
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
@@ -125,13 +126,18 @@ public final class RequestHandler {
         this.pendingReplies =
                 new PendingReplies(responder, plainWrites, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
-        this.reads = new ReadExecutor(context, engine, responder, roles, workers, lockWaiters);
+        this.expiredReads = new ExpiredReads(
+                context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
+        this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads, lockWaiters);
     }
 
     public void handleRequest(Peer router, DataRequest request) {
         StorageRequest call = new StorageRequest(router, request);
         call.recordArrival(context.getNanoTime());
-        transactionReporter.recordRouter(router);
+// The node's own writes have no router time.
+if (!call.isWrite() || request.routerTimeMillis() != 0) {
+transactionReporter.recordRouter(router);
+}
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (ages.hasWatchBeforeStart(request)) {
@@ -174,12 +180,14 @@ public final class RequestHandler {
 
     public void startServing(Primary primary, ShardAccess access) {
         serving = new Serving(primary, new WriteExecutor(writeContext, data, primary, pendingReplies), access);
+        expiredReads.setClock(serving.writes().getExpiryClock());
         heldCalls.requestRetry();
     }
 
     public void stopServing() {
         pendingReplies.refuseReplies();
         serving = null;
+        expiredReads.setClock(null);
         isHoldingWrites = false;
     }
 

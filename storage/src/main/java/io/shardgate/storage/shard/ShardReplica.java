@@ -107,12 +107,17 @@ public final class ShardReplica {
         return rows != null && rows.cache().mayHaveFormat1Rows();
     }
 
-    /** The replica must not be damaged. */
-    public TransactionTable getTransactions() {
-        return getRows().cache().getTransactions();
+    /** Requires that the replica is not damaged. */
+    public ExpiryCursor getExpiryCursor() {
+        return getRows().cache().getExpiryCursor();
     }
 
-    /** Adds a write that may be uncommitted. */
+    /** Requires that the replica is not damaged. */
+public TransactionTable getTransactions() {
+return getRows().cache().getTransactions();
+}
+
+/** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
         if (write.sequence() <= appendedSequence) {
             throw new IllegalStateException(
@@ -172,6 +177,7 @@ public final class ShardReplica {
         discardCount++;
         if (rows != null && appendedSequence > committedSequence) {
             rows.tail().removeWritesAfter(committedSequence);
+            getExpiryCursor().resetBound();
         }
         appendedSequence = committedSequence;
     }
