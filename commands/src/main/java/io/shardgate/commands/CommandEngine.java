@@ -69,11 +69,12 @@ public final class CommandEngine {
 
     /** The read also returns expired keys, so the caller must check {@link ReadResult#deadlines}. */
     public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context) {
-return executeRead(reader, arguments, context, Long.MAX_VALUE);
-}
+        return executeRead(reader, arguments, context, Long.MAX_VALUE);
+    }
 
-/** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
-public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context, long requiredSequence) {
+    /** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
+    public ReadResult executeRead(
+            RecordReader reader, byte[][] arguments, ExecutionContext context, long requiredSequence) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
@@ -87,12 +88,18 @@ public ReadResult executeRead(RecordReader reader, byte[][] arguments, Execution
         Keyspace keyspace = createKeyspace(rows, context);
         CommandExecution execution = new CommandExecution(keyspace);
         keyspace.ignoreLocksAfter(requiredSequence);
-try {
-byte[] reply = execution.executeCommand(command);
-return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount(), keyspace.getObservedDeadlines(), null, keyspace.hasIgnoredLock());
-} catch (KeyLockedException conflict) {
-return new ReadResult(RespValues.NULL, 0, 0, null, conflict.getLock(), false);
-}
+        try {
+            byte[] reply = execution.executeCommand(command);
+            return new ReadResult(
+                    reply,
+                    execution.getObservedSequence(),
+                    execution.getScannedKeyCount(),
+                    keyspace.getObservedDeadlines(),
+                    null,
+                    keyspace.hasIgnoredLock());
+        } catch (KeyLockedException conflict) {
+            return new ReadResult(RespValues.NULL, 0, 0, null, conflict.getLock(), false);
+        }
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */

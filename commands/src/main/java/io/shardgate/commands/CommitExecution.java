@@ -122,7 +122,8 @@ final class CommitExecution {
         replies.addFirst(executeSteps(keyspace, command.steps()));
         byte[] reply = TransactionReplies.mergeReplies(CommitCommands.getPartIndexes(command), replies);
         boolean isCommitted = TransactionReplies.isSuccess(reply);
-        if (!isCommitted) { keyspace.rollBack(savepoint);
+        if (!isCommitted) {
+            keyspace.rollBack(savepoint);
         }
         lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
         return createResult(isCommitted ? RespValues.joinArray(List.of(reply)) : reply);

@@ -1,10 +1,10 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.keyspace.KeyLock;
-import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.DeadlineIndex;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.Slots;
@@ -52,10 +52,10 @@ public record ExpirySweep(List<RowChange> changes, long sequence, int deletedKey
         int deletedKeyCount = 0;
         for (byte[] rowKey : dueRowKeys) {
             byte[] key = DeadlineIndex.copyKeyName(rowKey);
-if (KeyLock.findLock(rows, RowKeys.createHeadKey(key)) != null) {
-// A locked key does not expire. Its release writes this row again, so a later sweep finds it.
-continue;
-}
+            if (KeyLock.findLock(rows, RowKeys.createHeadKey(key)) != null) {
+                // A locked key does not expire. Its release writes this row again, so a later sweep finds it.
+                continue;
+            }
             if (isOwnSlot.test(Slots.computeSlot(key)) && keyspace.loadKey(key).head() == null) {
                 deletedKeyCount++;
             }

@@ -18,13 +18,15 @@ public record ReadResult(
         byte[] reply,
         long observedSequence,
         int scannedKeyCount,
-        @Nullable ObservedDeadlines deadlines, @Nullable KeyLock blockingLock, boolean hasIgnoredLock) {
+        @Nullable ObservedDeadlines deadlines,
+        @Nullable KeyLock blockingLock,
+        boolean hasIgnoredLock) {
     public ReadResult(byte[] reply, long observedSequence, int scannedKeyCount) {
         this(reply, observedSequence, scannedKeyCount, null, null, false);
     }
 
-/** Returns whether an equal read of the same rows may get this result. */
-public boolean isShareable() {
-return blockingLock == null && !hasIgnoredLock;
-}
+    /** Returns whether an equal read of the same rows may get this result. */
+    public boolean isShareable() {
+        return blockingLock == null && !hasIgnoredLock;
+    }
 }

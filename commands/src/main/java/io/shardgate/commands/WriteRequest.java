@@ -77,17 +77,18 @@ public final class WriteRequest {
     }
 
     /** Orders the writes that a lock has blocked: first those that release other locks, and last those that lock the key again. */
-public long getWaitRank() {
-return switch (getCommand().type()) {
-case TXNDECIDE -> -1;
-case TXNPREPARE -> CommitCommands.getPriority(getCommand());
-default -> 0;
-};
+    public long getWaitRank() {
+        return switch (getCommand().type()) {
+            case TXNDECIDE -> -1;
+            case TXNPREPARE -> CommitCommands.getPriority(getCommand());
+            default -> 0;
+        };
     }
 
     /** Returns whether waiting for {@code lock}, which has blocked this write, could be part of a deadlock that this write must end. */
     public boolean mustYieldTo(KeyLock lock) {
-        return CommitCommands.hasOtherLocks(getCommand()) && CommitCommands.getPriority(getCommand()) >= lock.priority();
+        return CommitCommands.hasOtherLocks(getCommand())
+                && CommitCommands.getPriority(getCommand()) >= lock.priority();
     }
 
     /** Makes the write abort its attempt, instead of being blocked, at a lock to which it {@linkplain #mustYieldTo must yield}. */

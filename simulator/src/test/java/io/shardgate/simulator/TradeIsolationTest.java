@@ -1,9 +1,9 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.row.RowTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -100,20 +100,23 @@ class TradeIsolationTest extends TradeFixture {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void lockedKeyExpiresOnlyAfterItsTrade(boolean isPersisted) {
-runLine("SET " + buyerKey + " offer PX 1000");
-Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
-assertThat(runLine("TXN 2 DEL " + sellerKey + " 2 " + (isPersisted ? "PERSIST " : "EXISTS ") + buyerKey)).hasToString("[1, [1, 1]]");
-scenario.runForMillis(4_000);
-delay.endFault();
-waitUntilNoTransactionRows();
+    @ValueSource(booleans = {false, true})
+    void lockedKeyExpiresOnlyAfterItsTrade(boolean isPersisted) {
+        runLine("SET " + buyerKey + " offer PX 1000");
+        Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
+        assertThat(runLine("TXN 2 DEL " + sellerKey + " 2 " + (isPersisted ? "PERSIST " : "EXISTS ") + buyerKey))
+                .hasToString("[1, [1, 1]]");
+        scenario.runForMillis(4_000);
+        delay.endFault();
+        waitUntilNoTransactionRows();
 
-scenario.cluster.waitUntilResolved(() -> scenario.getPrimary(1).getDisk().listRows(RowTables.DEADLINES).stream().findFirst().map(_ -> "the sweep has left a deadline"));
-assertThat(runLine("GET " + buyerKey)).hasToString(isPersisted ? "offer" : "null");
-}
+        scenario.cluster.waitUntilResolved(() -> scenario.getPrimary(1).getDisk().listRows(RowTables.DEADLINES).stream()
+                .findFirst()
+                .map(_ -> "the sweep has left a deadline"));
+        assertThat(runLine("GET " + buyerKey)).hasToString(isPersisted ? "offer" : "null");
+    }
 
-@Test
+    @Test
     void viewRepeatsAReadThatATradeHasOvertaken() {
         List<StorageHost> buyerGroup = scenario.cluster.getGroupHosts(1);
         Fault delay = scenario.network.holdMessages(

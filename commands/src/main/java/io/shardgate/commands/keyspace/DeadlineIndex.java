@@ -44,13 +44,13 @@ public final class DeadlineIndex {
     }
 
     /** Writes the row of a key again, because the sweep may have passed it. */
-static void renewRow(RowBuffer rows, byte[] headKey, long deadlineMillis) {
-if (deadlineMillis != KeyHead.NO_DEADLINE) {
-rows.putUncachedRow(createRowKey(headKey, deadlineMillis), KeyHead.NO_BYTES);
-}
-}
+    static void renewRow(RowBuffer rows, byte[] headKey, long deadlineMillis) {
+        if (deadlineMillis != KeyHead.NO_DEADLINE) {
+            rows.putUncachedRow(createRowKey(headKey, deadlineMillis), KeyHead.NO_BYTES);
+        }
+    }
 
-private static byte[] createRowKey(byte[] headKey, long deadlineMillis) {
+    private static byte[] createRowKey(byte[] headKey, long deadlineMillis) {
         return ByteBuffer.allocate(TAG_PREFIX_OFFSET + headKey.length - 1)
                 .put(createBound(deadlineMillis))
                 .put(headKey, 1, headKey.length - 1)

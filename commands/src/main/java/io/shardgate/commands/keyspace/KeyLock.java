@@ -81,12 +81,13 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
     /** Restores the head as it was before the lock. */
     public void unlockKey(RowBuffer rows) {
         ByteBuffer record = Keyspace.loadRequiredRecord(rows, headKey);
-byte[] header = copyHeader(record, PREFIX_BYTES);
+        byte[] header = copyHeader(record, PREFIX_BYTES);
         if (header.length == 0) {
             changeHead(rows, Kind.DELETE, headKey, PLACEHOLDER_DELETION);
         } else {
-            DeadlineIndex.renewRow(rows, headKey, KeyHead.decodeHeader(new FieldRecord(record)).deadlineMillis());
-rows.appendHeader(headKey, header);
+            DeadlineIndex.renewRow(
+                    rows, headKey, KeyHead.decodeHeader(new FieldRecord(record)).deadlineMillis());
+            rows.appendHeader(headKey, header);
         }
     }
 

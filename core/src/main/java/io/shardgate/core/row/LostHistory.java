@@ -18,10 +18,10 @@ public interface LostHistory {
     boolean hasLossAfter(long sequence);
 
     /** Returns whether the write at {@code sequence} may be lost. */
-default boolean isWriteLost(long sequence) {
-return false;
-}
+    default boolean isWriteLost(long sequence) {
+        return false;
+    }
 
-/** Returns the key version that clients see. It is {@code storedVersion} unless a lost write may have had that too. */
+    /** Returns the key version that clients see. It is {@code storedVersion} unless a lost write may have had that too. */
     long translateVersion(long storedVersion);
 }

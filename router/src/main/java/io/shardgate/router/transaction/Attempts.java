@@ -1,6 +1,5 @@
 package io.shardgate.router.transaction;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -17,6 +16,7 @@ import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +47,9 @@ final class Attempts {
     final TransactionPlan plan;
     private final long startNanos;
     private final long priority;
-    
-/** When the current attempt got its first vote. */
-private OptionalLong firstVoteNanos = OptionalLong.empty();
 
+    /** When the current attempt got its first vote. */
+    private OptionalLong firstVoteNanos = OptionalLong.empty();
 
     private long minTimeMillis;
     private int timeoutMillis = MIN_TIMEOUT_MILLIS;
@@ -64,7 +63,7 @@ private OptionalLong firstVoteNanos = OptionalLong.empty();
         this.plan = plan;
         Environment environment = context.environment();
         startNanos = environment.getNanoTime();
-        
+
         // The time of the request ID keeps the priority over the retries of a client.
         long nowMillis = environment.getWallClockMillis();
         byte[] requestId = request.requestId();
@@ -97,9 +96,10 @@ private OptionalLong firstVoteNanos = OptionalLong.empty();
         // With a fixed timeout, a transaction between distant or slow groups would be reported and aborted in each
         // attempt.
         long nowNanos = environment.getNanoTime();
-long lockMillis = NANOSECONDS.toMillis(nowNanos - firstVoteNanos.orElse(nowNanos));
+        long lockMillis = NANOSECONDS.toMillis(nowNanos - firstVoteNanos.orElse(nowNanos));
         // The router cannot measure the transit time of a vote, so each retry also adds a quarter.
-timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, Math.clamp(2 * lockMillis, timeoutMillis + timeoutMillis / 4, 4 * timeoutMillis));
+        timeoutMillis = Math.min(
+                MAX_TIMEOUT_MILLIS, Math.clamp(2 * lockMillis, timeoutMillis + timeoutMillis / 4, 4 * timeoutMillis));
         releaseResults();
         context.metrics().retryCounter().accept(1);
         long maxDelayNanos = MILLISECONDS.toNanos(1) << Math.min(retryCount++, MAX_BACKOFF_SHIFT);
@@ -171,8 +171,9 @@ timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, Math.clamp(2 * lockMillis, timeoutM
                 lockedKeys.add(plan.getKey(firstPartIndex + voteIndex));
             }
             if (!result.isError()) {
-                firstVoteNanos = OptionalLong.of(firstVoteNanos.orElse(context.environment().getNanoTime()));
-votes[voteIndex] = retainResult(
+                firstVoteNanos = OptionalLong.of(
+                        firstVoteNanos.orElse(context.environment().getNanoTime()));
+                votes[voteIndex] = retainResult(
                         result.withReply(RespValues.splitArray(result.reply()).getFirst()));
             } else if (failure == null || CommitCommands.isRetryError(failure.reply())) {
                 failure = result;

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.commands.keyspace.ExecutionContext;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.backup.ChainReader;
@@ -8,6 +7,7 @@ import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.transaction.Intent;
@@ -76,8 +76,10 @@ record TradePointChecker(SimulatedCluster cluster, Players players, TradeLedger 
         rowsByTrader.forEach((trader, rows) -> {
             byte[] key = Trade.getWalletKey(trader).getBytes(US_ASCII);
             byte[][] read = {"HGETALL".getBytes(US_ASCII), key};
-            Map<String, String> wallet =
-                    Reply.parseReply(ENGINE.executeRead(rows, read, ExecutionContext.WITHOUT_TIME, 0).reply()).getFields();
+            Map<String, String> wallet = Reply.parseReply(
+                            ENGINE.executeRead(rows, read, ExecutionContext.WITHOUT_TIME, 0)
+                                    .reply())
+                    .getFields();
             restoredTrades.or(ledger.checkWallet(trader, wallet));
             Set<String> fields = new HashSet<>(wallet.keySet());
             fields.addAll(listCommittedFields(rows, key, rowsByTrader));

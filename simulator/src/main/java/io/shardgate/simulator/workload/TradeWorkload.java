@@ -77,7 +77,8 @@ public final class TradeWorkload {
                 ? Optional.empty()
                 : Optional.of(runningCount + " trades or their reads have no reply"));
         // After a forced recovery, the decision of a possibly lost intent stays for the operator.
-cluster.waitUntilResolved(() -> findUnresolvedTransaction(cluster).filter(_ -> context.coverage().getCount("shardgate_router_incomplete_transactions_total") == 0));
+        cluster.waitUntilResolved(() -> findUnresolvedTransaction(cluster)
+                .filter(_ -> context.coverage().getCount("shardgate_router_incomplete_transactions_total") == 0));
         List<Player> traders = List.copyOf(players.getAllPlayers());
         BitSet requiredTrades = ledger.copyConfirmedTrades();
         // A second pass checks each wallet against the trades that the first has found in the others.

@@ -67,7 +67,7 @@ final class KeyLockWaiters {
                         lockId -> new WaitQueue(lockId, lock, context.getNanoTime(), new ArrayList<>()))
                 .waiters;
         waitCounter.accept(1);
-call.wasBlocked = true;
+        call.wasBlocked = true;
         long rank = call.isWrite() ? call.getWriteRequest().getWaitRank() : 0;
         int index = waiters.size();
         while (index > 0 && waiters.get(index - 1).rank > rank) {
@@ -76,11 +76,11 @@ call.wasBlocked = true;
         waiters.add(index, new Waiter(call, rank));
         if (waiters.size() > MAX_WAITER_COUNT) {
             StorageRequest evicted = waiters.removeLast().call;
-if (mustYield(evicted, lock)) {
-context.environment().deferTask(() -> dispatchYielding(evicted));
-} else {
-responder.sendRefusal(evicted, RefusalReason.LOCKED);
-}
+            if (mustYield(evicted, lock)) {
+                context.environment().deferTask(() -> dispatchYielding(evicted));
+            } else {
+                responder.sendRefusal(evicted, RefusalReason.LOCKED);
+            }
         }
         checkTask.scheduleRun(CHECK_INTERVAL_NANOS);
         // A worker thread may have found the lock in an outdated view.
@@ -88,13 +88,13 @@ responder.sendRefusal(evicted, RefusalReason.LOCKED);
     }
 
     /** Reports an executed write. The waiters of a lock that it has released precede the later arrivals. */
-void handleWrite(StorageRequest call) {
-if (!queuesByLockId.isEmpty() && call.getWriteRequest().isResolution()) {
-releaseWaiters(false);
-}
-}
+    void handleWrite(StorageRequest call) {
+        if (!queuesByLockId.isEmpty() && call.getWriteRequest().isResolution()) {
+            releaseWaiters(false);
+        }
+    }
 
-/** Reports that a lock may have been released. */
+    /** Reports that a lock may have been released. */
     void requestRelease() {
         if (!queuesByLockId.isEmpty()) {
             releaseTask.deferRun();
@@ -147,15 +147,15 @@ releaseWaiters(false);
     }
 
     private static boolean mustYield(StorageRequest call, KeyLock lock) {
-return call.isWrite() && call.getWriteRequest().mustYieldTo(lock);
-}
+        return call.isWrite() && call.getWriteRequest().mustYieldTo(lock);
+    }
 
-private void dispatchYielding(StorageRequest call) {
-call.getWriteRequest().enableYielding();
-dispatcher.accept(call);
-}
+    private void dispatchYielding(StorageRequest call) {
+        call.getWriteRequest().enableYielding();
+        dispatcher.accept(call);
+    }
 
-private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<StorageRequest> filter) {
+    private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<StorageRequest> filter) {
         List<StorageRequest> calls = new ArrayList<>();
         queue.waiters.removeIf(waiter -> filter.test(waiter.call) && calls.add(waiter.call));
         if (!calls.isEmpty() && queue.waiters.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.shardgate.storage.request;
 
-import java.util.function.Supplier;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +22,7 @@ import io.shardgate.storage.shard.StoreView;
 import io.shardgate.storage.state.ShardState;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads that have passed their checks, on the event loop if their records are cached. */
@@ -46,7 +46,7 @@ final class ReadExecutor {
     private final RoleManager roles;
     private final WorkerQueues workers;
     private final ExpiredReads expiredReads;
-private final KeyLockWaiters lockWaiters;
+    private final KeyLockWaiters lockWaiters;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
@@ -59,8 +59,9 @@ private final KeyLockWaiters lockWaiters;
             Responder responder,
             RoleManager roles,
             WorkerQueues workers,
-            ExpiredReads expiredReads, KeyLockWaiters lockWaiters) {
-this.lockWaiters = lockWaiters;
+            ExpiredReads expiredReads,
+            KeyLockWaiters lockWaiters) {
+        this.lockWaiters = lockWaiters;
         this.expiredReads = expiredReads;
         this.environment = context.environment();
         this.workers = workers;
@@ -158,7 +159,10 @@ this.lockWaiters = lockWaiters;
                         : StoreView.MAX_PLAYER_BYTES;
         try {
             ReadResult result = engine.executeRead(
-                    replica.createCommittedReader(maxBytes), arguments, expiredReads.createContext(call), call.requiredSequence);
+                    replica.createCommittedReader(maxBytes),
+                    arguments,
+                    expiredReads.createContext(call),
+                    call.requiredSequence);
             sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
@@ -218,7 +222,7 @@ this.lockWaiters = lockWaiters;
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
         ExecutionContext context = expiredReads.createContext(call);
         Supplier<ReadResult> read = () -> engine.executeRead(view, arguments, context, call.requiredSequence);
-view.runCommand(WorkerLane.READ, timer, read, result -> {
+        view.runCommand(WorkerLane.READ, timer, read, result -> {
             if (result.isPresent()) {
                 // The reply of a watch is the sequence itself, which changes without its rows.
                 if (!isCommand(arguments, "SHARDWATCH")) {
@@ -247,14 +251,14 @@ view.runCommand(WorkerLane.READ, timer, read, result -> {
     private void sendResult(
             StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
         if (result.blockingLock() != null) {
-lockWaiters.addWaiter(call, result.blockingLock());
-releaseDuplicates(call, replica, sequence, null);
-return;
-} else if (expiredReads.interceptResult(call, result)) {
+            lockWaiters.addWaiter(call, result.blockingLock());
+            releaseDuplicates(call, replica, sequence, null);
+            return;
+        } else if (expiredReads.interceptResult(call, result)) {
             releaseDuplicates(call, replica, sequence, null);
             return;
         }
-call.transactionSequence = replica.getTransactions().getLastSequence();
+        call.transactionSequence = replica.getTransactions().getLastSequence();
         readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);

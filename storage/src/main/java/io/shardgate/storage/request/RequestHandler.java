@@ -134,10 +134,10 @@ public final class RequestHandler {
     public void handleRequest(Peer router, DataRequest request) {
         StorageRequest call = new StorageRequest(router, request);
         call.recordArrival(context.getNanoTime());
-// The node's own writes have no router time.
-if (!call.isWrite() || request.routerTimeMillis() != 0) {
-transactionReporter.recordRouter(router);
-}
+        // The node's own writes have no router time.
+        if (!call.isWrite() || request.routerTimeMillis() != 0) {
+            transactionReporter.recordRouter(router);
+        }
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (ages.hasWatchBeforeStart(request)) {
@@ -370,7 +370,7 @@ transactionReporter.recordRouter(router);
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
             serving.writes().executeWrite(call, shard);
-lockWaiters.handleWrite(call);
+            lockWaiters.handleWrite(call);
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();

@@ -62,7 +62,8 @@ final class SlowReadResults {
                 : AdmissionLimits.REQUEST_TIMEOUT_NANOS;
         long nowNanos = environment.getNanoTime();
         if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR
-                || !result.isShareable() || (result.deadlines() != null && result.deadlines().dependsOnTime())) {
+                || !result.isShareable()
+                || (result.deadlines() != null && result.deadlines().dependsOnTime())) {
             return;
         }
         entries.add(new Entry(

@@ -56,9 +56,9 @@ public final class StorageRequest {
     boolean isAdmitted;
 
     /** Whether the lock of a transaction has blocked the request. */
-boolean wasBlocked;
+    boolean wasBlocked;
 
-/** The sequence up to which a read must see the writes. Its first execution sets it, so no later lock can block it. */
+    /** The sequence up to which a read must see the writes. Its first execution sets it, so no later lock can block it. */
     long requiredSequence = DataMessage.NO_SEQUENCE;
 
     /** The shard's {@link DataMessage.DataReply#transactionSequence} when the request was executed. */

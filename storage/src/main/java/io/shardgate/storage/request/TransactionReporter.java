@@ -73,8 +73,9 @@ final class TransactionReporter {
                 continue;
             }
             waiters.listRouters(shard.getShardId()).forEach(router -> router.sendMessage(report));
-            boolean isOld = report.transactions().stream().anyMatch(transaction -> transaction.ageMillis() >= MAX_INTERVAL_MILLIS);
-if ((isPrimary || isOld) && !routers.isEmpty() && isReportDue(shard, report.transactions())) {
+            boolean isOld = report.transactions().stream()
+                    .anyMatch(transaction -> transaction.ageMillis() >= MAX_INTERVAL_MILLIS);
+            if ((isPrimary || isOld) && !routers.isEmpty() && isReportDue(shard, report.transactions())) {
                 reportNanosByShardId.put(shard.getShardId(), context.getNanoTime());
                 routers.addLast(routers.removeFirst());
                 routers.getLast().sendMessage(report);

@@ -139,9 +139,10 @@ final class WriteOperation {
         heldPermit = null;
         if (permit == null) {
             // The lookup of a request ID caches nothing for the hash tag's other writes, so those need not wait for it.
-// But the next transaction would lock a contended key during each such lookup.
-            Lock lock =
-                    miss == null || !miss.isRequestRecord() || call.wasBlocked ? context.locks().lockHashTag(call) : null;
+            // But the next transaction would lock a contended key during each such lookup.
+            Lock lock = miss == null || !miss.isRequestRecord() || call.wasBlocked
+                    ? context.locks().lockHashTag(call)
+                    : null;
             waitForWorker(new Attempt(replica, time, miss, lock), SizeClass.findClass(call.requestBytes));
             return;
         }

@@ -36,11 +36,11 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
     }
 
     @Override
-public boolean isWriteLost(long sequence) {
-return isSequenceLost(ranges, sequence);
-}
+    public boolean isWriteLost(long sequence) {
+        return isSequenceLost(ranges, sequence);
+    }
 
-@Override
+    @Override
     public boolean hasLossAfter(long sequence) {
         return !ranges.isEmpty()
                 && ranges.stream()

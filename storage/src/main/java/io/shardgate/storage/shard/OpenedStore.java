@@ -17,7 +17,8 @@ record OpenedStore(
         StoreSnapshot snapshot,
         RequestIdFilter requestIds,
         boolean hasFormat1Rows,
-        boolean hasDeadlines, List<RowChange> transactionRows) {
+        boolean hasDeadlines,
+        List<RowChange> transactionRows) {
     /** Closes {@code store} if it is damaged. */
     static OpenedStore inspectStore(ShardStore store, StorageSettings settings, long timeMillis) {
         StoreSnapshot snapshot = null;
@@ -28,7 +29,8 @@ record OpenedStore(
                     snapshot,
                     new RequestIdFilter(snapshot, timeMillis, settings.tailBytes() / 4),
                     hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS),
-                    hasRows(snapshot, RowTables.DEADLINES), listRows(snapshot, RowTables.TRANSACTIONS));
+                    hasRows(snapshot, RowTables.DEADLINES),
+                    listRows(snapshot, RowTables.TRANSACTIONS));
         } catch (StoreDamageException e) {
             if (snapshot != null) {
                 snapshot.closeSnapshot();

@@ -113,11 +113,11 @@ public final class ShardReplica {
     }
 
     /** Requires that the replica is not damaged. */
-public TransactionTable getTransactions() {
-return getRows().cache().getTransactions();
-}
+    public TransactionTable getTransactions() {
+        return getRows().cache().getTransactions();
+    }
 
-/** Adds a write that may be uncommitted. */
+    /** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
         if (write.sequence() <= appendedSequence) {
             throw new IllegalStateException(
