@@ -42,12 +42,13 @@ An error such as `WRONGTYPE` reveals a sequence above the session's token, and e
 
 | Run | What happens | Needed outcome |
 |---|---|---|
-| A | The old token was sent after that error | Refuse the lagging follower's data |
-| B | There was no error, or the token was sent before it | Answer from the follower |
+| A | Follower F is dead. Router 1 gets the error from the primary | Deliver it: a group tolerates one failed member |
+| B | The other members and router 1 are dead, and there was no error. Router 2 sends the token to F | Answer: a surviving member serves token reads |
+| C | A partition separates F and router 2 from the rest. The client gets the error, and sends its old token to router 2 | Withhold the error, or refuse the read |
 
-If the follower hears from neither the primary nor the first router, it and the second router have the same input in both runs. The outcome of A is
-also correct for B, so this is a trade-off, unlike the other two: either every token read asks the primary, which removes the purpose of tokens and fails them while
-the primary is down, or every error waits for all three members, so that one paused follower blocks it. P2 holds in both runs, since the data is as new as the token that was sent.
+Router 1 and its two members have the same input in A and C, so they deliver the error. Router 2 and F have the same input in B and C, so they answer. A lease
+would give up B, and make a promise depend on clocks. After a move, F is a member of the former owner. P2 holds in C, since the data is as new as the token that was sent.
+Members of the owner that router 1 reaches are [told first](session-read-after-error.md).
 
 Valkey has no tokens to compare with.
 
@@ -55,4 +56,4 @@ Valkey has no tokens to compare with.
 
 ## Review
 
-A model that had not written these arguments tried to refute them. It accepted the first two. The third is no proof, so that case remains a known issue.
+A model that had not written these arguments tried to refute them. It accepted the first two. It refuted an earlier form of the third, which had only two runs. That case remains a known issue until this form has been reviewed.

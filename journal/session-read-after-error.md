@@ -19,4 +19,8 @@ a new field. A member of an earlier release answers without acting on it.
 or receives the shard in a move. Waiting for an unreachable member would turn every failed guard into `TIMEOUT` while any one member is down, and without a
 lease no wait is long enough. `sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower` is expected to fail.
 
-**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).
+**Deleted and restored.** The change to [commands that wait](ordered-commands-wait.md) deleted the announcement. That made any lagging follower enough for an older read, so it is back.
+[The remainder](limits-of-the-redis-protocol.md#a-session-discards-the-token-of-an-error) cannot be removed.
+
+**After `TIMEOUT`.** The reply that resolves such a write reaches no client, and raised no floor. A later token read of that connection could therefore run before
+the write. `ShardOutageTest.tokenReadBehindAResolvedWriteSeesItsOutcome` covers the fix.

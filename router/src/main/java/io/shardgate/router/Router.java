@@ -1,5 +1,7 @@
 package io.shardgate.router;
 
+import io.shardgate.core.message.TimingMessage.ReadFloor;
+import io.shardgate.router.dispatch.FloorAnnouncer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -69,7 +71,7 @@ public final class Router implements StateMachine {
     private final ResponseHandler responses;
     private final RequestMonitor monitor;
     private final PoolRefresher poolRefresher;
-
+    private final FloorAnnouncer floorAnnouncer;
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
 
@@ -99,7 +101,7 @@ public final class Router implements StateMachine {
         responses = new ResponseHandler(routes, dispatcher);
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
-
+        floorAnnouncer = new FloorAnnouncer(environment);
         trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
@@ -185,6 +187,16 @@ public final class Router implements StateMachine {
         }
     }
 
+    /** See {@link FloorAnnouncer#announceFloor}. */
+    public void announceFloor(int shardId, long sequence, Runnable callback) {
+        Group group = routes.findGroup(routes.getShard(shardId).groupId);
+        if (group == null) {
+            callback.run();
+        } else {
+            floorAnnouncer.announceFloor(group, new ReadFloor(getClusterId(), shardId, sequence), callback);
+        }
+    }
+
     /** Returns whether ordered commands still wait for the first shard map, as they would for a shard that does not serve. */
     public boolean isExpectingShardMap() {
         return environment.getNanoTime() - startNanos < MAP_TIMEOUT_NANOS;
@@ -251,7 +263,10 @@ public final class Router implements StateMachine {
                 responses.handlePing(node, ping, nowNanos);
                 return;
             }
-            case PingReply reply -> reachability.handlePingReply(node, reply);
+            case PingReply reply -> {
+floorAnnouncer.handleReply(node, reply);
+reachability.handlePingReply(node, reply);
+}
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.testing.ExpectedFailure;
+import io.shardgate.core.message.TimingMessage.Ping;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -82,6 +84,34 @@ class ErrorSequenceTest {
                     callback -> connection.sendCommand(List.of("SESSION", nextToken, "TYPE", "k"), callback));
             assertThat(reply.getElement(1).getText()).isEqualTo("hash");
         }
+    }
+
+    @Test
+    void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter() {
+        assertOldTokenReadsNewValueAfterError();
+    }
+
+    private void assertOldTokenReadsNewValueAfterError() {
+        assertThat(scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k")
+                        .getText())
+                .startsWith("WRONGTYPE");
+        RouterConnection connection =
+                new RouterConnection(scenario.cluster.getRouters().getLast());
+        for (int index = 0; index < 50; index++) {
+            Reply reply = scenario.awaitResult(
+                    callback -> connection.sendCommand(List.of("SESSION", token, "TYPE", "k"), callback));
+            assertThat(reply.getElement(1).getText())
+                    .as("the type after the error")
+                    .isEqualTo("hash");
+        }
+    }
+
+    /** Neither the primary nor the first router can tell the follower anything, and the error must not wait for it. */
+    @Test
+    @ExpectedFailure("the type after the error")
+    void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower() {
+        scenario.network.holdMessages(hasType(Ping.class).and(hasReceiver(scenario.getAsyncFollower(0))));
+        assertOldTokenReadsNewValueAfterError();
     }
 
     @Test

@@ -37,6 +37,7 @@ public enum IoBackend {
     private static final int MAX_KEEPALIVE_IDLE_SECONDS = 600;
 
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+    private static final int TCP_ESTABLISHED = 1;
 
     /** Returns epoll where it is available, and NIO elsewhere. */
     public static IoBackend detectDefault() {
@@ -74,6 +75,18 @@ public enum IoBackend {
             return info.lastDataSent() <= intervalMillis && info.retransmits() == 0;
         }
         return false;
+    }
+
+    /**
+     * Returns whether the peer's kernel has acknowledged all transmitted data of {@code channel}, and has neither closed nor reset the
+     * connection. NIO cannot tell, and assumes it of an active channel.
+     */
+    public static boolean isOutputAcknowledged(Channel channel) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            EpollTcpInfo info = socket.tcpInfo();
+            return info.state() == TCP_ESTABLISHED && info.unacked() == 0;
+        }
+        return channel.isActive();
     }
 
     /** Sets the socket options of a connection between processes. */

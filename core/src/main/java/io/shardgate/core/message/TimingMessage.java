@@ -3,25 +3,33 @@ package io.shardgate.core.message;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.SurveyMessage.MemberLatency;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages by which the coordinator compares the speed of a group's members. An idle group sends none. */
 public sealed interface TimingMessage extends Message {
+    /** A sequence that later token reads of the shard must see. */
+    record ReadFloor(
+            @Tag(1) long clusterId,
+            @Tag(2) int shardId,
+            @Tag(3) long sequence) {}
 
     /**
      * Between two members, or a member and a router. The receiver answers with a {@link PingReply}.
      *
-     *  @param abandonedCallId a stalled plain write whose client has closed its connection to the sending router, or 0
+     * @param floor set only by a router
+     * @param abandonedCallId a stalled plain write whose client has closed its connection to the sending router, or 0
      */
     @Tag(330)
     record Ping(
             @Tag(1) long pingId,
-            // Release 0.2.0 uses tag 2.
-
-            @Tag(3) long abandonedCallId)
-            implements TimingMessage {
+            @Tag(2) @Nullable ReadFloor floor,
+            @Tag(3) long abandonedCallId) implements TimingMessage {
+        public Ping(long pingId, @Nullable ReadFloor floor) {
+            this(pingId, floor, 0);
+        }
 
         public Ping(long pingId) {
-            this(pingId, 0);
+            this(pingId, null);
         }
     }
 

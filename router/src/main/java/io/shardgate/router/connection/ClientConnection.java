@@ -134,6 +134,11 @@ public final class ClientConnection {
         return pipeline.getStallGuard().isReadingAhead();
     }
 
+    /** Returns the offset up to which the channel must read before the oldest command can run, or 0. */
+    public long getRequiredInputOffset() {
+        return pipeline.getStallGuard().getRequiredInputOffset();
+    }
+
     /** Returns the measurement for input that the channel withholds from this connection. */
     public OutputWait createOutputWait() {
         return pipeline.createOutputWait();

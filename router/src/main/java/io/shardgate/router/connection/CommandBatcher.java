@@ -104,17 +104,23 @@ final class CommandBatcher {
             if (result.status() == CallResult.Status.NOSPACE
                     || UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
                 pipeline.cancelBatch(batch);
-            } else if (result.isError()) {
-                batch.forEach(pending -> pipeline.failCommand(
-                        pending, result, SessionReplies.appendToken(pending.session, shardId, result, result.reply())));
+                return;
+            }
+            List<byte[]> replies = result.isError() ? List.of(result.reply()) : RespValues.splitArray(result.reply());
+            if (first.session != null && replies.stream().anyMatch(reply -> SessionReplies.revealsNewerState(first.session, shardId, result, reply))) {
+                router.announceFloor(shardId, result.sequence(), () -> completeBatch(batch, shardId, exec, result, replies));
             } else {
-                completeBatch(batch, shardId, exec, result);
+                completeBatch(batch, shardId, exec, result, replies);
             }
         });
     }
 
-    private void completeBatch(List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result) {
-        List<byte[]> replies = RespValues.splitArray(result.reply());
+    private void completeBatch(List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result, List<byte[]> replies) {
+        if (result.isError()) {
+            batch.forEach(pending -> pipeline.failCommand(
+                    pending, result, SessionReplies.appendToken(pending.session, shardId, result, result.reply())));
+            return;
+        }
         if (!exec.isWrite()) {
             pipeline.getCredit().recordReadReply(result.reply().length);
         }

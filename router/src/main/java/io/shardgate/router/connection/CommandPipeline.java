@@ -365,6 +365,13 @@ final class CommandPipeline {
         }
 
         @Override
+        public void raiseFloor(CallResult result) {
+            for (int slot : slots) {
+                router.getSequenceFloors().recordResult(slot, result);
+            }
+        }
+
+        @Override
         public void setBlocked(boolean isBlocked) {
             account.addBytes(isBlocked ? requestBytes : -requestBytes);
             for (int slot : slots) {

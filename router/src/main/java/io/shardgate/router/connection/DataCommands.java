@@ -122,7 +122,11 @@ final class DataCommands {
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }
-            collector.addResult(partIndex, result);
+            if (SessionReplies.revealsNewerState(session, part.shardId(), result, result.reply())) {
+                router.announceFloor(part.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
+            } else {
+                collector.addResult(partIndex, result);
+            }
         });
     }
 

@@ -27,9 +27,11 @@ final class SessionReplies {
                 .toByteArray();
     }
 
-    /** Returns whether a node's error {@code reply} may reveal a state which the session's token does not cover. */
-    private static boolean revealsNewerState(SessionOptions session, int shardId, CallResult result, byte[] reply) {
-
+    /** Returns whether a node's {@code reply} is an error that may reveal a state which the session's token does not cover. */
+    static boolean revealsNewerState(@Nullable SessionOptions session, int shardId, CallResult result, byte[] reply) {
+        if (session == null || reply[0] != '-') {
+            return false;
+        }
         long entry = session.token().getSequence(shardId);
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return entry != NO_SEQUENCE

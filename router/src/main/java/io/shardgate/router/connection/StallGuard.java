@@ -12,12 +12,13 @@ import java.util.concurrent.TimeUnit;
  * have repeated them through another router, and written newer values since.
  *
  * <p>A stall of the router or of any one request covers all input that the client has sent until then. The close follows that
- * input, so the router reads ahead during a stall, and plain writes wait until the queued input has been read.
+ * input, so the router reads ahead during a stall, and plain writes wait until the queued input has been read. Where that
+ * fails, {@link HiddenCloseCheck} decides.
  *
  * <p>A closed connection that has made no progress for the request timeout is abandoned: not even a write with a request ID is sent for it.
  */
 final class StallGuard implements StallObserver {
-    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int ROUTER_STALL_CHECK_COUNT = 20;
 
     private static final int REQUEST_STALL_CHECK_COUNT = 10;
@@ -34,6 +35,7 @@ final class StallGuard implements StallObserver {
     private final StallDetector detector;
     private final ClientChannel channel;
     private final Runnable decisionListener;
+    private final HiddenCloseCheck hiddenCloseCheck;
     private final long requestTimeoutNanos;
     private long pipelineStartNanos;
     private int checkedStallCount;
@@ -58,6 +60,7 @@ final class StallGuard implements StallObserver {
         this.decisionListener = decisionListener;
         environment = router.getEnvironment();
         detector = router.getStallDetector();
+        hiddenCloseCheck = new HiddenCloseCheck(environment, detector, channel, this::handleHiddenCloseCheck);
         requestTimeoutNanos = router.getSettings().getRequestTimeoutNanos();
         lastCompletionNanos = environment.getNanoTime();
     }
@@ -82,10 +85,11 @@ final class StallGuard implements StallObserver {
 
     void recordClientClose() {
         isClientClosed = true;
+        hiddenCloseCheck.recordClientClose();
     }
 
     void abandonConnection() {
-        isClientClosed = true;
+        recordClientClose();
         isAbandoned = true;
     }
 
@@ -119,6 +123,7 @@ final class StallGuard implements StallObserver {
 
     @Override
     public boolean isAbandoned(long startNanos) {
+        isInputOverdue |= hiddenCloseCheck.isActive() && lacksProgress(startNanos);
         isAbandoned |= isClientClosed && (isInputOverdue || lacksProgress(startNanos));
         return isAbandoned;
     }
@@ -146,8 +151,18 @@ final class StallGuard implements StallObserver {
     }
 
     @Override
+    public Decision checkHiddenClose(boolean isPlainWrite, boolean isOldest) {
+        return (isPlainWrite || isInputOverdue) && !isClientClosed ? hiddenCloseCheck.checkSend(isOldest) : Decision.RUN;
+    }
+
+    /** See {@link HiddenCloseCheck#getRequiredInputOffset}. */
+    long getRequiredInputOffset() {
+        return isClientClosed ? 0 : hiddenCloseCheck.getRequiredInputOffset();
+    }
+
+    @Override
     public boolean hasWaitedThroughStall(long inputOffset) {
-        return remainingCheckCount > 0 || inputOffset <= stalledInputOffset;
+        return remainingCheckCount > 0 || hiddenCloseCheck.isActive() || inputOffset <= stalledInputOffset;
     }
 
     /** Returns whether {@link #checkWrite} would return {@link Decision#WAIT}. */
@@ -162,13 +177,24 @@ final class StallGuard implements StallObserver {
 
     /** Returns whether the channel should read input that the connection cannot handle yet, to find a close behind it. */
     boolean isReadingAhead() {
-        return isCheckScheduled
+        return (isCheckScheduled || hiddenCloseCheck.isActive())
                 && !isClientClosed
                 && channel.getReceivedBytes() - channel.getParsedBytes() < MAX_READ_AHEAD_BYTES;
     }
 
-    /** After the close, that includes the input that the router has yet to read. */
+    private void handleHiddenCloseCheck() {
+        updateStalledInputOffset();
+        isInputOverdue &= isClientClosed || hiddenCloseCheck.isActive() || remainingCheckCount > 0;
+        channel.handleProgress();
+    }
+
     private void markInputStalled() {
+        updateStalledInputOffset();
+        hiddenCloseCheck.recordStall();
+    }
+
+    /** After the close, that includes the input that the router has yet to read. */
+    private void updateStalledInputOffset() {
         stalledInputOffset = isClientClosed ? Long.MAX_VALUE : channel.getReceivedBytes();
     }
 
@@ -202,7 +228,7 @@ final class StallGuard implements StallObserver {
             scheduleCheck();
         }
         if (wasWaiting && !shouldDelayWrites()) {
-            isInputOverdue &= isClientClosed;
+            isInputOverdue &= isClientClosed || hiddenCloseCheck.isActive();
             decisionListener.run();
         }
     }

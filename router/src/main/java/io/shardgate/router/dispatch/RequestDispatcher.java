@@ -161,7 +161,7 @@ public final class RequestDispatcher {
             excessRequests.remove(request);
             deliverResult(request, error, nowNanos);
         }
-        return error != null || tryAddRequest(request, nowNanos);
+        return error != null || (!request.isAwaitingCloseCheck() && tryAddRequest(request, nowNanos));
     }
 
     private boolean reserveExpectedReply(RoutedRequest request) {
@@ -272,7 +272,7 @@ public final class RequestDispatcher {
             request.delayReason = "the primary is overloaded";
             deferredRequests.pendingWrites.addWrite(request, node);
         } else if (node != null && node.health != Node.Health.DISCONNECTED) {
-            sendRequest(request, node, nowNanos);
+            sendUnlessCloseIsHidden(request, node, nowNanos);
         } else if (!request.isWrite
                 && group.readCount >= Math.min(MIN_SHEDDING_REQUEST_COUNT, settings.maxReadsPerNode())
                 && placement.isOverloaded(group, nowNanos)) {
@@ -304,6 +304,24 @@ public final class RequestDispatcher {
             deferredRequests.holdRequest(request, nowNanos);
         }
         return decision != Decision.RUN;
+    }
+
+    private void sendUnlessCloseIsHidden(RoutedRequest request, Node node, long nowNanos) {
+        Decision decision = request.checkHiddenClose();
+        if (decision == Decision.RUN) {
+            sendRequest(request, node, nowNanos);
+            return;
+        }
+        request.delayReason = "the router has no memory to read the connection's input after a stall";
+        if (decision == Decision.REFUSE) {
+            completeRequest(request, RequestErrors.createInputLimitError(request), nowNanos);
+        } else if (request.isOrdered) {
+            // The check may wait for the memory of another connection, which needs this request's share of the group.
+            removeRequest(request);
+            awaitAdmission(request);
+        } else {
+            deferredRequests.holdRequest(request, nowNanos);
+        }
     }
 
     /** Returns whether the request was ended or is held. Only a request with a deadline waits, because the write may stay unresolved. */
@@ -398,10 +416,10 @@ public final class RequestDispatcher {
     }
 
     private static long computeWaitedMillis(RoutedRequest request, long nowNanos) {
-        RequestOrigin origin = request.shardRequest.origin();
-        if (origin == null || !origin.isPlainWrite()) {
+        if (!request.shouldReportWait()) {
             return 0;
         }
+        RequestOrigin origin = request.getOrigin();
         boolean hasStalled = origin.stallObserver().hasWaitedThroughStall(origin.inputOffset());
         return TimeUnit.NANOSECONDS.toMillis(
                 hasStalled ? StallDetector.MIN_STALL_NANOS : nowNanos - request.startNanos);

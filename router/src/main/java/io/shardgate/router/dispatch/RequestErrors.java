@@ -52,6 +52,10 @@ final class RequestErrors {
         return createError(request, Status.TIMEOUT, ", which refuses its resend");
     }
 
+    static CallResult createInputLimitError(RoutedRequest request) {
+        return createError(request, Status.CLUSTERDOWN, "");
+    }
+
     static CallResult createMemoryError(RoutedRequest request) {
         return createError(request, Status.TRYAGAIN, "");
     }

@@ -37,7 +37,7 @@ final class RoutedRequest {
 
     private static final int MAX_RESEND_TIMEOUT_SHIFT = 3;
 
-    /** A write that always takes the time of a stall would otherwise never run. A close still stops a later send. */
+    /** Later sends may wait on the primary as long as a first one. A burst of large writes would otherwise be transferred without end. */
     private static final int MAX_STALLED_SEND_COUNT = 3;
 
     /** A larger write counts as this size in {@link Node#bulkWriteBytes}, so that a few slow ones do not stop all others. */
@@ -103,6 +103,7 @@ final class RoutedRequest {
     int overdueSendCount;
 
     private boolean isAbandonmentReported;
+    private boolean isHeldByCloseCheck;
 
     /** Present exactly in {@link State#IN_FLIGHT}. */
     private @Nullable Node node;
@@ -190,7 +191,28 @@ final class RoutedRequest {
 
     /** Returns whether the primary should return the next send if it stalls there. */
     boolean needsStallCheck() {
-        return shardRequest.origin() != null && getOrigin().isPlainWrite() && stalledSendCount < MAX_STALLED_SEND_COUNT;
+        return shardRequest.origin() != null && getOrigin().isPlainWrite();
+    }
+
+    /** Returns whether the primary should add the wait so far to that of the next send. */
+    boolean shouldReportWait() {
+        return needsStallCheck() && stalledSendCount < MAX_STALLED_SEND_COUNT;
+    }
+
+    /** See {@link StallObserver#checkHiddenClose}. That check can cost memory, so it is called only for a send that is otherwise possible. */
+    StallObserver.Decision checkHiddenClose() {
+        RequestOrigin origin = shardRequest.origin();
+        if (origin == null || !isWrite) {
+            return StallObserver.Decision.RUN;
+        }
+        StallObserver.Decision decision =
+                origin.stallObserver().checkHiddenClose(origin.isPlainWrite(), isOrdered && !reservation.isPipelined());
+        isHeldByCloseCheck = decision == StallObserver.Decision.WAIT;
+        return decision;
+    }
+
+    boolean isAwaitingCloseCheck() {
+        return isHeldByCloseCheck && checkHiddenClose() == StallObserver.Decision.WAIT;
     }
 
     /** Leaves {@link State#ROUTING}. */
@@ -248,7 +270,7 @@ final class RoutedRequest {
                 && origin.isPlainWrite()
                 && origin.stallObserver().checkWrite(origin.inputOffset()) == StallObserver.Decision.REFUSE) {
             isAbandonmentReported = true;
-            receiver.peer.sendMessage(new Ping(0, lastCallId));
+            receiver.peer.sendMessage(new Ping(0, null, lastCallId));
         }
     }
 

@@ -6,4 +6,7 @@ public interface SlotFence {
     boolean isBlocked();
 
     void setBlocked(boolean isBlocked);
+
+    /** Makes later reads of the slot see the state of {@code result}, which the client does not get. */
+    void raiseFloor(CallResult result);
 }

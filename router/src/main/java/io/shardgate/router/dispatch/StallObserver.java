@@ -26,6 +26,12 @@ public interface StallObserver {
     /** Decides about the plain write that ends at {@code inputOffset}. */
     Decision checkWrite(long inputOffset);
 
+    /**
+     * Decides about the send of a write that a close behind unread input would stop. {@link Decision#REFUSE} means that only a reply can reveal
+     * such a close, and is returned only for the connection's oldest command.
+     */
+    Decision checkHiddenClose(boolean isPlainWrite, boolean isOldest);
+
     boolean isClientClosed();
 
     /**

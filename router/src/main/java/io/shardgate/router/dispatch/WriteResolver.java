@@ -51,12 +51,16 @@ final class WriteResolver {
     private void sendRequest() {
         if (connection.isClientClosed()) {
             return;
+        } else if (!isCancelling && connection.checkHiddenClose(true, false) != StallObserver.Decision.RUN) {
+            environment.scheduleTask(RETRY_DELAY_NANOS, this::sendRequest);
+            return;
         }
         long deadlineNanos = environment.getNanoTime() + timeoutNanos;
         dispatcher.submitRequest(
                 ShardRequest.createInternal(shardId, command, tokenSequence, requestId, deadlineNanos), result -> {
                     if (isResolved(result)) {
-                        slotFence.setBlocked(false);
+                        slotFence.raiseFloor(result);
+ slotFence.setBlocked(false);
                     } else {
                         environment.scheduleTask(RETRY_DELAY_NANOS, this::sendRequest);
                     }

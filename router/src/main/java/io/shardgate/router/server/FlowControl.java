@@ -17,6 +17,9 @@ final class FlowControl {
     private static final long MAX_INPUT_BYTES_WHILE_SENDING = 16 << 20;
     private static final long MAX_PIPELINE_BYTES = 256 << 20;
 
+    /** A connection that holds more input gets no overdraft for reading ahead, which keeps that near the size of one reply. */
+    private static final long MAX_OVERDRAFT_INPUT_BYTES = 48 << 20;
+
     private final Environment environment;
     private final CreditAccount account;
     private final ClientConnection connection;
@@ -25,6 +28,9 @@ final class FlowControl {
     private final ReplyDelay replyDelay;
     private final ClientActivity activity;
     private final SocketBacklog backlog = new SocketBacklog();
+
+    /** The input up to this offset has credit. It is reserved at once, because a part of it would prove nothing. */
+    private long reservedInputOffset;
 
     FlowControl(
             Environment environment,
@@ -44,15 +50,27 @@ final class FlowControl {
     }
 
     boolean admitsInput() {
+        reserveRequiredInput();
         return input.getQueuedBytes() == 0
+                || getReservedBytes() > 0
                 || (input.getQueuedBytes() < getMaxQueuedBytes()
                         && account.ensureCredit(SMALL_BUFFER_BYTES, selectPriority()));
+    }
+
+    /** Returns the credit for the required input that has not arrived. */
+    long getReservedBytes() {
+        return Math.max(0, reservedInputOffset - input.getReceivedBytes());
+    }
+
+    /** Returns whether the required input has no credit, and may not wait for it. */
+    boolean isAtInputLimit() {
+        return getReservedBytes() == 0 && input.getQueuedBytes() >= MAX_OVERDRAFT_INPUT_BYTES;
     }
 
     /** Returns the size of the next read. */
     int reserveReadBuffer(int preferredBytes) {
         boolean hasCredit = preferredBytes <= SMALL_BUFFER_BYTES
-                || preferredBytes <= input.getSpareBytes()
+                || preferredBytes <= input.getSpareBytes() + getReservedBytes()
                 || (connection.isAuthenticated() && account.ensureCredit(preferredBytes, selectPriority()));
         return hasCredit ? preferredBytes : SMALL_BUFFER_BYTES;
     }
@@ -76,6 +94,22 @@ final class FlowControl {
             connection.refuseFurtherCommands("TOOLARGE the pipeline exceeds the limit of " + getMaxPipelineBytes()
                     + " bytes; read its replies while sending");
         }
+    }
+
+    private void reserveRequiredInput() {
+        long requiredOffset = connection.getRequiredInputOffset();
+        long missingBytes = requiredOffset - Math.max(reservedInputOffset, input.getReceivedBytes());
+        if (missingBytes <= 0 || ensureInputCredit(missingBytes)) {
+            reservedInputOffset = requiredOffset;
+        }
+    }
+
+    private boolean ensureInputCredit(long byteCount) {
+        if (input.getQueuedBytes() < MAX_OVERDRAFT_INPUT_BYTES) {
+            return byteCount <= MAX_PIPELINE_BYTES && account.ensureCredit(byteCount, Priority.REQUIRED);
+        }
+        return byteCount <= getMaxPipelineBytes() - input.getQueuedBytes()
+                && account.ensureCredit(byteCount, Priority.ARRIVING);
     }
 
     private long getMaxQueuedBytes() {

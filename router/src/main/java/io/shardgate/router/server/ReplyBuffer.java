@@ -29,6 +29,7 @@ final class ReplyBuffer {
     private int backlogOffset;
     private @Nullable ByteBuf chunk;
     private boolean isFlushNeeded;
+    private long appendedBytes;
     private long writtenBytes;
     /** Predicts the next chunk's size, which saves growing it. */
     private int lastChunkBytes;
@@ -42,6 +43,7 @@ final class ReplyBuffer {
     }
 
     void appendRange(byte[] bytes, int start, int end) {
+        appendedBytes += end - start;
         if (backlogBytes > 0 || end - start > MAX_COPIED_BYTES) {
             backlog.add(ByteBuffer.wrap(bytes, start, end - start));
             backlogBytes += end - start;
@@ -91,6 +93,14 @@ final class ReplyBuffer {
     /** Returns the memory of all replies, including those that have not been flushed. */
     long getUsedBytes() {
         return getBufferedBytes() + (chunk == null ? 0 : chunk.readableBytes());
+    }
+
+    long getAppendedBytes() {
+        return appendedBytes;
+    }
+
+    boolean isFlushNeeded() {
+        return isFlushNeeded;
     }
 
     /** Returns a value that increases when the socket accepts a chunk, and never otherwise. */

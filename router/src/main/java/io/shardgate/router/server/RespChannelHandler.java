@@ -1,5 +1,6 @@
 package io.shardgate.router.server;
 
+import io.shardgate.transport.IoBackend;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -206,7 +207,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public long measureBufferedBytes() {
-        return input.getBufferedBytes() + output.getUsedBytes();
+        return input.getBufferedBytes() + flowControl.getReservedBytes() + output.getUsedBytes();
     }
 
     @Override
@@ -271,6 +272,21 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     @Override
     public long getUnsentBytes() {
         return output.getBufferedBytes();
+    }
+
+    @Override
+    public long getWrittenBytes() {
+        return output.getAppendedBytes();
+    }
+
+    @Override
+    public boolean isOutputAcknowledged() {
+        return !output.isFlushNeeded() && IoBackend.isOutputAcknowledged(channel);
+    }
+
+    @Override
+    public boolean isAtInputLimit() {
+        return flowControl.isAtInputLimit();
     }
 
     @Override

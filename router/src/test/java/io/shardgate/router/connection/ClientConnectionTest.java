@@ -1,5 +1,7 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.Ping;
 import static io.shardgate.core.message.DataMessage.RefusalReason.BAD_TOKEN;
 import static io.shardgate.router.RouterFixture.CLUSTER_ID;
 import static io.shardgate.router.RouterFixture.COORDINATORS;
@@ -159,7 +161,13 @@ class ClientConnectionTest {
     void appendsTheRaisedTokenToANodesError() {
         client.sendCommands("SESSION " + EMPTY_TOKEN.raiseEntry(0, 4) + " GET b", "SESSION NEW GET c");
         fixture.takeRequests().forEach(request -> fixture.sendReply(request, "-WRONGTYPE text\r\n", 9));
-
+        var announcements = fixture.environment.takeMessages(Ping.class);
+        assertThat(announcements).hasSize(3);
+        for (var announcement : announcements) {
+            assertThat(client.takeOutput()).isEmpty();
+            fixture.deliverMessage(
+                    announcement.address(), new PingReply(announcement.message().pingId()));
+        }
         assertThat(client.takeOutput())
                 .isEqualTo("-WRONGTYPE text token=" + EMPTY_TOKEN.raiseEntry(0, 9) + "\r\n-WRONGTYPE text\r\n");
     }

@@ -18,7 +18,10 @@ final class RecordingClient implements ClientChannel {
     boolean isInputPaused;
     boolean hasIncompleteRequest;
     boolean hasUnsentOutput;
-    private long receivedCount;
+    boolean isOutputAcknowledged;
+    boolean isAtInputLimit;
+    long receivedCount;
+    private long writtenBytes;
     final ManualOwner owner;
     long inputAgeNanos;
     private final ArrayDeque<String> queuedCommands = new ArrayDeque<>();
@@ -82,6 +85,21 @@ final class RecordingClient implements ClientChannel {
         return receivedCount - queuedCommands.size();
     }
 
+    @Override
+    public long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    @Override
+    public boolean isOutputAcknowledged() {
+        return isOutputAcknowledged;
+    }
+
+    @Override
+    public boolean isAtInputLimit() {
+        return isAtInputLimit;
+    }
+
     String takeOutput() {
         String text = output.toString();
         output.setLength(0);
@@ -90,6 +108,7 @@ final class RecordingClient implements ClientChannel {
 
     @Override
     public void writeBytes(byte[] bytes) {
+        writtenBytes += bytes.length;
         output.append(new String(bytes, ISO_8859_1));
     }
 

@@ -138,6 +138,21 @@ class ShardOutageTest {
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "SESSION NEW REQID save-1 "})
+    void tokenReadBehindAResolvedWriteSeesItsOutcome(String prefix) {
+        enableOrderedTimeout();
+        client.sendCommands(prefix + SAVE);
+        fixture.takeOnlyRequest();
+        fixture.environment.advanceMillis(400);
+        fixture.sendReply(fixture.takeOnlyRequest(), FAILED_GUARD, 9);
+
+        client.sendCommands(
+                "SESSION " + SessionToken.createEmpty(RouterFixture.CLUSTER_ID).raiseEntry(0, 3) + " GET {b}:save");
+
+        assertThat(fixture.takeOnlyRequest().message().floorSequence()).isEqualTo(9);
+    }
+
     @Test
     void orderedTimeoutIncludesTheWaitInUnparsedInput() {
         enableOrderedTimeout();

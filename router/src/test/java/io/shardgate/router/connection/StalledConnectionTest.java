@@ -7,7 +7,6 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.router.RouterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,23 +171,23 @@ class StalledConnectionTest {
     }
 
     @Test
-    void endsTheStallChecksOfAWriteThatKeepsWaitingOnThePrimary() {
+    void checksEverySendOfAWriteThatKeepsWaitingOnThePrimary() {
         client.sendCommands("SET b " + "x".repeat(300_000));
-        for (long waitMillis : new long[] {800, 60, 60}) {
+        for (long waitMillis : new long[] {800, 60, 60, 60, 60}) {
             fixture.environment.advanceMillis(waitMillis);
             var request = fixture.takeOnlyRequest();
             assertThat(request.message().isPlainWrite()).isTrue();
             fixture.sendRefusal(request, RefusalReason.STALLED);
         }
         fixture.environment.advanceMillis(60);
-        var unchecked = fixture.takeOnlyRequest().message();
-        assertThat(unchecked.isPlainWrite()).isFalse();
+        var lastSend = fixture.takeOnlyRequest().message();
+        assertThat(lastSend.isPlainWrite()).isTrue();
 
         closeAfterMillis(0);
         fixture.environment.advanceMillis(30);
 
         assertThat(fixture.environment.takeMessages(Ping.class))
-                .anyMatch(ping -> ping.message().abandonedCallId() == unchecked.callId());
+                .anyMatch(ping -> ping.message().abandonedCallId() == lastSend.callId());
     }
 
     @ParameterizedTest
@@ -221,7 +220,6 @@ class StalledConnectionTest {
 
     /** The input stays paused while the connection has no credit for reading ahead. */
     @Test
-    @ExpectedFailure("the writes ahead of the close")
     void sendsNoOverdueWriteBeforeReadingTheCloseBehindIt() {
         client.queueCommands("SESSION NEW REQID save-1 SET b old");
         client.isInputPaused = true;

@@ -1,5 +1,12 @@
 package io.shardgate.router.server;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.shardgate.router.memory.CreditPool;
+import java.net.StandardSocketOptions;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +60,42 @@ class CreditWaitStallTest {
             assertThat(Objects.requireNonNullElse(replies.readLine(), "-ERR closed"))
                     .startsWith(expectedPrefix);
             assertThat(fixture.answeredWriteCount).hasValue(isClosed ? 1 : 2);
+        }
+    }
+
+    /** The client's kernel holds the close behind the part of the pipeline that the router has no credit for. */
+    @ParameterizedTest
+    @CsvSource({"'', true", "'SESSION NEW REQID save-1 ', true", "'', false", "'SESSION NEW REQID save-1 ', false"})
+    void pipelineAboveTheFreeMemoryRunsUnlessItsClientHasClosed(String prefix, boolean isClosed) throws Exception {
+        var settings = new RespServerSettings(10, BUDGET_BYTES, Duration.ofMinutes(10));
+        try (ServerFixture fixture = new ServerFixture(settings, null, 500);
+                SocketChannel client = SocketChannel.open()) {
+            fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+            CreditPool pool = fixture.server.getPool();
+            CreditAccount holder = new ManualOwner(pool).account;
+            CreditAccount overdraftHolder = new ManualOwner(pool).account;
+            assertThat(holder.reserveBytes(BUDGET_BYTES / 4 * 3, Priority.REQUIRED)).isTrue();
+            assertThat(overdraftHolder.reserveBytes(BUDGET_BYTES / 4, Priority.REQUIRED)).isTrue();
+            client.setOption(StandardSocketOptions.SO_SNDBUF, 200 << 10);
+            client.connect(new InetSocketAddress("127.0.0.1", fixture.server.getAddress().port()));
+            client.configureBlocking(false);
+            String value = "x".repeat(30_000);
+            ByteBuffer pipeline = ISO_8859_1.encode(IntStream.range(0, 100).mapToObj(index -> prefix + "SET save-" + index + " " + value + "\r\n").collect(Collectors.joining()));
+            while (pool.getWaiterCount() == 0 || pipeline.position() < 8 * value.length()) {
+                client.write(pipeline);
+                Thread.sleep(1);
+            }
+            if (isClosed) {
+                client.socket().close();
+            }
+            Thread.sleep(1_000);
+
+            overdraftHolder.closeAccount();
+
+            while (pool.getGrantedBytes() > holder.getGrantedBytes() && fixture.answeredWriteCount.get() == 0) {
+                Thread.sleep(1);
+            }
+            assertThat(fixture.answeredWriteCount.get() == 0).isEqualTo(isClosed);
         }
     }
 }

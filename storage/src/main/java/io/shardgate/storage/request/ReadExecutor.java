@@ -102,7 +102,7 @@ final class ReadExecutor {
         // The committed sequence covers the read index of a fresh read.
         long minSequence = call.isFresh()
                 ? replica.getCommittedSequence()
-                : Math.max(call.request.tokenSequence(), call.request.floorSequence());
+                : Math.max(call.request.tokenSequence(), call.floorSequence);
         replica.retainStore();
         call.joinedRead = new JoinedRead(shard, replica, minSequence);
     }

@@ -1,5 +1,8 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.core.message.TimingMessage.ReadFloor;
+import java.util.HashMap;
+import java.util.Map;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
@@ -64,6 +67,9 @@ public final class RequestHandler {
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
     private final UnloggedPlainWrites plainWrites = new UnloggedPlainWrites();
+
+    /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
+    private final Map<Integer, Long> announcedFloorsByShardId = new HashMap<>();
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -153,7 +159,10 @@ public final class RequestHandler {
     }
 
     public void handlePing(Peer sender, Ping ping) {
-
+        ReadFloor floor = ping.floor();
+        if (floor != null && floor.clusterId() == data.member().getClusterId()) {
+            announcedFloorsByShardId.merge(floor.shardId(), floor.sequence(), Math::max);
+        }
         if (ping.abandonedCallId() != 0) {
             plainWrites.recordAbandonment(sender, ping.abandonedCallId());
         }
@@ -395,6 +404,7 @@ public final class RequestHandler {
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         Role role = roles.getRole();
+        call.floorSequence = Math.max(request.floorSequence(), announcedFloorsByShardId.getOrDefault(request.shardId(), 0L));
         if (isMovedAway(shard, request)) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (!roles.isReadable()) {
@@ -405,7 +415,7 @@ public final class RequestHandler {
                 && shard != null
                 && shard.getPhase().hasStore()
                 && hasReachedToken(shard, request)
-                && shard.getReplica().getCommittedSequence() >= request.floorSequence()) {
+                && shard.getReplica().getCommittedSequence() >= call.floorSequence) {
             executeRead(call, shard);
         } else if (!hasReachablePrimary()) {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);

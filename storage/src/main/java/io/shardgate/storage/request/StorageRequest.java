@@ -40,6 +40,9 @@ public final class StorageRequest {
     /** When the request last entered an {@link AdmissionQueue}. */
     long queuedNanos;
 
+    /** The sequence that a token read must see beside its token: the floor of its router, or a higher announced one. */
+    long floorSequence;
+
     /** The read has its read index, and waits for the event loop. */
     boolean isConfirmed;
 
