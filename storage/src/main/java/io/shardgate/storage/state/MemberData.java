@@ -7,6 +7,9 @@ import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ReplicatedLog;
@@ -85,6 +88,14 @@ public record MemberData(
                 : Membership.NO_POSITION;
         return new MemberData(
                 member, log, replicas, state, new LogCompactor(context, log, state, replicas, saved), excludedPosition);
+    }
+
+    /** Returns the slots of a shard that the group holds. Until its trim, the store of a child also has rows of other slots. */
+    public SlotRange getSlots(int shardId) {
+        long clusterId = member.getClusterId();
+        return state.getPools()
+                .extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId)))
+                .getSlots(shardId);
     }
 
     private static LogStore openLog(Disk disk, GroupSnapshot saved) {
