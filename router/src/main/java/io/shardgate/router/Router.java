@@ -1,7 +1,5 @@
 package io.shardgate.router;
 
-import io.shardgate.core.message.TimingMessage.ReadFloor;
-import io.shardgate.router.dispatch.FloorAnnouncer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -18,6 +16,7 @@ import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
@@ -29,6 +28,7 @@ import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.FloorAnnouncer;
 import io.shardgate.router.dispatch.ReachabilityReporter;
 import io.shardgate.router.dispatch.RequestDispatcher;
 import io.shardgate.router.dispatch.RequestMonitor;
@@ -264,9 +264,9 @@ public final class Router implements StateMachine {
                 return;
             }
             case PingReply reply -> {
-floorAnnouncer.handleReply(node, reply);
-reachability.handlePingReply(node, reply);
-}
+                floorAnnouncer.handleReply(node, reply);
+                reachability.handlePingReply(node, reply);
+            }
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

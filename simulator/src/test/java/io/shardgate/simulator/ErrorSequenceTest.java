@@ -1,7 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.testing.ExpectedFailure;
-import io.shardgate.core.message.TimingMessage.Ping;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -10,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -107,15 +107,20 @@ final class CommandBatcher {
                 return;
             }
             List<byte[]> replies = result.isError() ? List.of(result.reply()) : RespValues.splitArray(result.reply());
-            if (first.session != null && replies.stream().anyMatch(reply -> SessionReplies.revealsNewerState(first.session, shardId, result, reply))) {
-                router.announceFloor(shardId, result.sequence(), () -> completeBatch(batch, shardId, exec, result, replies));
+            if (first.session != null
+                    && replies.stream()
+                            .anyMatch(
+                                    reply -> SessionReplies.revealsNewerState(first.session, shardId, result, reply))) {
+                router.announceFloor(
+                        shardId, result.sequence(), () -> completeBatch(batch, shardId, exec, result, replies));
             } else {
                 completeBatch(batch, shardId, exec, result, replies);
             }
         });
     }
 
-    private void completeBatch(List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result, List<byte[]> replies) {
+    private void completeBatch(
+            List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result, List<byte[]> replies) {
         if (result.isError()) {
             batch.forEach(pending -> pipeline.failCommand(
                     pending, result, SessionReplies.appendToken(pending.session, shardId, result, result.reply())));

@@ -70,7 +70,10 @@ final class HiddenCloseCheck {
     }
 
     void recordStall() {
-        if (state == State.IDLE && !isClientClosed && mayHaveUnreadInput() && environment.getNanoTime() - evidenceExpiryNanos >= 0) {
+        if (state == State.IDLE
+                && !isClientClosed
+                && mayHaveUnreadInput()
+                && environment.getNanoTime() - evidenceExpiryNanos >= 0) {
             state = State.SUSPECTED;
             startWrittenBytes = channel.getWrittenBytes();
             unpausedCheckCount = 0;

@@ -152,7 +152,9 @@ final class StallGuard implements StallObserver {
 
     @Override
     public Decision checkHiddenClose(boolean isPlainWrite, boolean isOldest) {
-        return (isPlainWrite || isInputOverdue) && !isClientClosed ? hiddenCloseCheck.checkSend(isOldest) : Decision.RUN;
+        return (isPlainWrite || isInputOverdue) && !isClientClosed
+                ? hiddenCloseCheck.checkSend(isOldest)
+                : Decision.RUN;
     }
 
     /** See {@link HiddenCloseCheck#getRequiredInputOffset}. */

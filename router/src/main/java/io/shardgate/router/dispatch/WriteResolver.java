@@ -60,7 +60,7 @@ final class WriteResolver {
                 ShardRequest.createInternal(shardId, command, tokenSequence, requestId, deadlineNanos), result -> {
                     if (isResolved(result)) {
                         slotFence.raiseFloor(result);
- slotFence.setBlocked(false);
+                        slotFence.setBlocked(false);
                     } else {
                         environment.scheduleTask(RETRY_DELAY_NANOS, this::sendRequest);
                     }

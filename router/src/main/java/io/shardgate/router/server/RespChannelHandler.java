@@ -1,6 +1,5 @@
 package io.shardgate.router.server;
 
-import io.shardgate.transport.IoBackend;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,6 +15,7 @@ import io.shardgate.router.Router;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,13 +1,13 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.core.message.TimingMessage.PingReply;
-import io.shardgate.core.message.TimingMessage.Ping;
 import static io.shardgate.core.message.DataMessage.RefusalReason.BAD_TOKEN;
 import static io.shardgate.router.RouterFixture.CLUSTER_ID;
 import static io.shardgate.router.RouterFixture.COORDINATORS;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.TimingMessage.Ping;
+import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;

@@ -1,23 +1,23 @@
 package io.shardgate.router.server;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.shardgate.router.memory.CreditPool;
-import java.net.StandardSocketOptions;
-import java.net.InetSocketAddress;
-import java.nio.channels.SocketChannel;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
 import io.shardgate.router.memory.Priority;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,13 +74,18 @@ class CreditWaitStallTest {
             CreditPool pool = fixture.server.getPool();
             CreditAccount holder = new ManualOwner(pool).account;
             CreditAccount overdraftHolder = new ManualOwner(pool).account;
-            assertThat(holder.reserveBytes(BUDGET_BYTES / 4 * 3, Priority.REQUIRED)).isTrue();
-            assertThat(overdraftHolder.reserveBytes(BUDGET_BYTES / 4, Priority.REQUIRED)).isTrue();
+            assertThat(holder.reserveBytes(BUDGET_BYTES / 4 * 3, Priority.REQUIRED))
+                    .isTrue();
+            assertThat(overdraftHolder.reserveBytes(BUDGET_BYTES / 4, Priority.REQUIRED))
+                    .isTrue();
             client.setOption(StandardSocketOptions.SO_SNDBUF, 200 << 10);
-            client.connect(new InetSocketAddress("127.0.0.1", fixture.server.getAddress().port()));
+            client.connect(new InetSocketAddress(
+                    "127.0.0.1", fixture.server.getAddress().port()));
             client.configureBlocking(false);
             String value = "x".repeat(30_000);
-            ByteBuffer pipeline = ISO_8859_1.encode(IntStream.range(0, 100).mapToObj(index -> prefix + "SET save-" + index + " " + value + "\r\n").collect(Collectors.joining()));
+            ByteBuffer pipeline = ISO_8859_1.encode(IntStream.range(0, 100)
+                    .mapToObj(index -> prefix + "SET save-" + index + " " + value + "\r\n")
+                    .collect(Collectors.joining()));
             while (pool.getWaiterCount() == 0 || pipeline.position() < 8 * value.length()) {
                 client.write(pipeline);
                 Thread.sleep(1);

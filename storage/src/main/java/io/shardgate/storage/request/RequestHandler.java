@@ -1,8 +1,5 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.core.message.TimingMessage.ReadFloor;
-import java.util.HashMap;
-import java.util.Map;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
@@ -11,6 +8,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -26,7 +24,9 @@ import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -404,7 +404,8 @@ public final class RequestHandler {
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         Role role = roles.getRole();
-        call.floorSequence = Math.max(request.floorSequence(), announcedFloorsByShardId.getOrDefault(request.shardId(), 0L));
+        call.floorSequence =
+                Math.max(request.floorSequence(), announcedFloorsByShardId.getOrDefault(request.shardId(), 0L));
         if (isMovedAway(shard, request)) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (!roles.isReadable()) {
