@@ -9,6 +9,7 @@ import io.shardgate.router.memory.ManualOwner;
 import io.shardgate.router.memory.Priority;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.StandardSocketOptions;
@@ -80,7 +81,7 @@ class CreditWaitStallTest {
                     .isTrue();
             client.setOption(StandardSocketOptions.SO_SNDBUF, 200 << 10);
             client.connect(new InetSocketAddress(
-                    "127.0.0.1", fixture.server.getAddress().port()));
+                    InetAddress.ofLiteral("127.0.0.1"), fixture.server.getAddress().port()));
             client.configureBlocking(false);
             String value = "x".repeat(30_000);
             ByteBuffer pipeline = ISO_8859_1.encode(IntStream.range(0, 100)
