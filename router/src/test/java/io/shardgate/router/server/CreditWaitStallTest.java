@@ -81,7 +81,8 @@ class CreditWaitStallTest {
                     .isTrue();
             client.setOption(StandardSocketOptions.SO_SNDBUF, 200 << 10);
             client.connect(new InetSocketAddress(
-                    InetAddress.ofLiteral("127.0.0.1"), fixture.server.getAddress().port()));
+                    InetAddress.ofLiteral("127.0.0.1"),
+                    fixture.server.getAddress().port()));
             client.configureBlocking(false);
             String value = "x".repeat(30_000);
             ByteBuffer pipeline = ISO_8859_1.encode(IntStream.range(0, 100)
