@@ -17,6 +17,7 @@ import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
@@ -28,6 +29,7 @@ import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.FloorAnnouncer;
 import io.shardgate.router.dispatch.ReachabilityReporter;
 import io.shardgate.router.dispatch.RequestDispatcher;
 import io.shardgate.router.dispatch.RequestMonitor;
@@ -72,6 +74,7 @@ public final class Router implements StateMachine {
     private final ResponseHandler responses;
     private final RequestMonitor monitor;
     private final PoolRefresher poolRefresher;
+    private final FloorAnnouncer floorAnnouncer;
     private final Transactions transactions;
 
     private final TrafficReporter trafficReporter;
@@ -103,6 +106,7 @@ public final class Router implements StateMachine {
         responses = new ResponseHandler(routes, dispatcher);
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
+        floorAnnouncer = new FloorAnnouncer(environment);
 
         transactions = new Transactions(
                 environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
@@ -195,6 +199,16 @@ public final class Router implements StateMachine {
         }
     }
 
+    /** See {@link FloorAnnouncer#announceFloor}. */
+    public void announceFloor(int shardId, long sequence, Runnable callback) {
+        Group group = routes.findGroup(routes.getShard(shardId).groupId);
+        if (group == null) {
+            callback.run();
+        } else {
+            floorAnnouncer.announceFloor(group, new ReadFloor(getClusterId(), shardId, sequence), callback);
+        }
+    }
+
     /** Returns whether ordered commands still wait for the first shard map, as they would for a shard that does not serve. */
     public boolean isExpectingShardMap() {
         return environment.getNanoTime() - startNanos < MAP_TIMEOUT_NANOS;
@@ -261,8 +275,12 @@ public final class Router implements StateMachine {
                 responses.handlePing(node, ping, nowNanos);
                 return;
             }
+            case PingReply reply -> {
+                floorAnnouncer.handleReply(node, reply);
+                reachability.handlePingReply(node, reply);
+            }
             case TransactionReport report -> transactions.handleReport(report);
-            case PingReply reply -> reachability.handlePingReply(node, reply);
+            
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);
