@@ -1,11 +1,11 @@
 package io.shardgate.client;
 
-import io.shardgate.protocol.CallSequences;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
+import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespReplyParser;
@@ -119,15 +119,15 @@ final class Call<T extends @Nullable Object> {
     }
 
     void completeCall(long encodedSequence, RespReplyParser reply) {
-long newSequence = CallSequences.decodeSequence(encodedSequence);
+        long newSequence = CallSequences.decodeSequence(encodedSequence);
         T result;
         try {
             result = command.decoder.decodeReply(reply);
         } catch (Throwable e) {
             failCall(ShardgateException.BADREPLY + " " + e, encodedSequence);
-return;
-}
-// A duplicate write without a sequence needs a missing entry, although a concurrent call may have created one.
+            return;
+        }
+        // A duplicate write without a sequence needs a missing entry, although a concurrent call may have created one.
         if (!finishCall(encodedSequence, newSequence == NO_SEQUENCE && isWrite())) {
             return;
         }
@@ -215,7 +215,7 @@ return;
 
     /** An error such as {@code WRONGTYPE} reveals the state of a key, so later reads must not see an older one. */
     private void failCall(String errorText, long encodedSequence, Executor callbackExecutor) {
-long newSequence = CallSequences.decodeSequence(encodedSequence);
+        long newSequence = CallSequences.decodeSequence(encodedSequence);
         String errorCode = ShardgateException.parseErrorCode(errorText);
         boolean hasRevealedState =
                 RetryPolicy.isCommandError(errorCode) || errorCode.equals(ShardgateException.BADREPLY);
@@ -270,7 +270,7 @@ long newSequence = CallSequences.decodeSequence(encodedSequence);
 
     /** A router announces a new pool before its first reply for that pool. */
     private void updateEntry(long encodedSequence, boolean isEntryInvalid) {
-long newSequence = CallSequences.decodeSequence(encodedSequence);
+        long newSequence = CallSequences.decodeSequence(encodedSequence);
         int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID ? identity.findShardId(command.data) : shardId;
         if (entryShardId == ClusterIdentity.UNKNOWN_SHARD_ID) {
             return;
@@ -280,9 +280,9 @@ long newSequence = CallSequences.decodeSequence(encodedSequence);
         } else if (newSequence != NO_SEQUENCE) {
             entries.raiseEntry(entryShardId, newSequence, invalidationCount);
         }
-if (CallSequences.dropsOtherEntries(encodedSequence)) {
-entries.invalidateOtherEntries(entryShardId);
-}
+        if (CallSequences.dropsOtherEntries(encodedSequence)) {
+            entries.invalidateOtherEntries(entryShardId);
+        }
     }
 
     private byte[] selectRequestId() {

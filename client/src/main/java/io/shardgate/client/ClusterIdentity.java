@@ -34,8 +34,9 @@ final class ClusterIdentity {
     int findShardId(DataCommand command) {
         try {
             // The entry of a transaction is that of its first key.
-DataCommand first = command.steps().isEmpty() ? command : command.steps().get(0);
-return pools.getShardId(pools.getPoolOfCommand(first), first.slot());
+            DataCommand first =
+                    command.steps().isEmpty() ? command : command.steps().get(0);
+            return pools.getShardId(pools.getPoolOfCommand(first), first.slot());
         } catch (UnknownPoolException | CommandException e) {
             return UNKNOWN_SHARD_ID;
         }

@@ -34,7 +34,7 @@ final class RouterConnection extends RespConnection {
     private int pendingCount;
     private boolean isReady;
     private boolean hasRepeatedHandshake;
-private boolean isDraining;
+    private boolean isDraining;
     private boolean wasLastCallRefused;
     private boolean hasOwnReply;
     private long firstRefusalNanos;
@@ -186,16 +186,16 @@ private boolean isDraining;
     }
 
     /** A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while that router runs. */
-private void handleConnectionError(String errorText) {
-if (!isReady && !hasRepeatedHandshake && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
-hasRepeatedHandshake = true;
-sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
-} else {
-closeConnection(errorText);
-}
-}
+    private void handleConnectionError(String errorText) {
+        if (!isReady && !hasRepeatedHandshake && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
+            hasRepeatedHandshake = true;
+            sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+        } else {
+            closeConnection(errorText);
+        }
+    }
 
-private void recordReply(@Nullable String errorText) {
+    private void recordReply(@Nullable String errorText) {
         boolean isRefused =
                 errorText != null && RetryPolicy.isRetryable(ShardgateException.parseErrorCode(errorText), false, true);
         if (isRefused) {

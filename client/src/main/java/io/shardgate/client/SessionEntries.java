@@ -27,9 +27,8 @@ final class SessionEntries {
     private int inFlightCount;
     private int invalidationCount;
 
-/** The {@link #invalidationCount} after the last {@link #invalidateOtherEntries}, which also covers the entries that were missing. */
-private int lastDropCount;
-
+    /** The {@link #invalidationCount} after the last {@link #invalidateOtherEntries}, which also covers the entries that were missing. */
+    private int lastDropCount;
 
     /** Counts a call as in flight, and returns the value to pass to {@link #raiseEntry} with its reply. */
     int beginCall() {
@@ -51,9 +50,9 @@ private int lastDropCount;
     }
 
     void raiseEntry(int shardId, long sequence, int invalidationCountAtBegin) {
-boolean isOutdated = invalidationCountAtBegin - lastDropCount < 0 && findEntry(shardId) < 0;
-int index = moveEntryToEnd(shardId);
-elements[index] |= isOutdated ? INVALID_FLAG : 0;
+        boolean isOutdated = invalidationCountAtBegin - lastDropCount < 0 && findEntry(shardId) < 0;
+        int index = moveEntryToEnd(shardId);
+        elements[index] |= isOutdated ? INVALID_FLAG : 0;
         elements[index + 1] = Math.max(elements[index + 1], sequence);
         if (invalidationCountAtBegin == invalidationCount) {
             elements[index] = shardId;
@@ -69,14 +68,14 @@ elements[index] |= isOutdated ? INVALID_FLAG : 0;
     }
 
     /** The session may have seen a transaction in {@code keptShardId}, whose parts in other shards its entries may precede. */
-void invalidateOtherEntries(int keptShardId) {
-for (int index = 0; index < elementCount; index += 2) {
-elements[index] |= (int) elements[index] == keptShardId ? 0 : INVALID_FLAG;
-}
-lastDropCount = ++invalidationCount;
-}
+    void invalidateOtherEntries(int keptShardId) {
+        for (int index = 0; index < elementCount; index += 2) {
+            elements[index] |= (int) elements[index] == keptShardId ? 0 : INVALID_FLAG;
+        }
+        lastDropCount = ++invalidationCount;
+    }
 
-/** A forced recovery affects all shards of a group, and a restore all of the cluster. */
+    /** A forced recovery affects all shards of a group, and a restore all of the cluster. */
     void invalidateAllEntries() {
         for (int index = 0; index < elementCount; index += 2) {
             // Each invalidated entry moves to the end.

@@ -280,7 +280,7 @@ public final class Router implements StateMachine {
                 reachability.handlePingReply(node, reply);
             }
             case TransactionReport report -> transactions.handleReport(report);
-            
+
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

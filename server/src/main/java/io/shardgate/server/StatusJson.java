@@ -225,7 +225,9 @@ public final class StatusJson {
     }
 
     private static ObjectNode toJson(TransactionStatus transaction) {
-        ObjectNode json = JsonMapper.shared().createObjectNode().put("attemptId", transaction.attemptId())
+        ObjectNode json = JsonMapper.shared()
+                .createObjectNode()
+                .put("attemptId", transaction.attemptId())
                 .put("shard", transaction.shardId())
                 .put("ageMillis", transaction.ageMillis())
                 .put("state", transaction.isCommitted() ? "committed" : "locked")

@@ -54,7 +54,10 @@ final class SyntheticStatus {
                 List.of("group " + DEGRADED_GROUP_ID + ": " + userText + " is not running"),
                 2,
                 new PlacementStatus(List.of(), List.of(), ""),
-                List.of(), List.of(), List.of()); }
+                List.of(),
+                List.of(),
+                List.of());
+    }
 
     private String getNodeId(int nodeIndex) {
         return nodeIndex == STOPPED_NODE_INDEX ? userText : "storage-" + nodeIndex / 3 + "-" + nodeIndex % 3;

@@ -1,6 +1,5 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.core.admin.TransactionStatus;
 import static io.shardgate.server.StatusJson.convertEmptyToNull;
 import static io.shardgate.server.StatusJson.getRoleName;
 
@@ -16,6 +15,7 @@ import io.shardgate.core.admin.ClusterStatus.TermChange;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.PlacementStatus;
 import io.shardgate.core.admin.ProcessStatus;
+import io.shardgate.core.admin.TransactionStatus;
 import io.shardgate.core.topology.NodeCapacity;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import java.util.Set;
 /** Renders the cluster's status as tables. */
 final class StatusReport {
     private static final int MAX_TERM_CHANGE_COUNT = 10;
-private static final int MAX_TRANSACTION_COUNT = 20;
+    private static final int MAX_TRANSACTION_COUNT = 20;
 
     private StatusReport() {}
 
@@ -66,9 +66,9 @@ private static final int MAX_TRANSACTION_COUNT = 20;
             sections.add(formatTermChanges(status.termChanges()));
         }
         if (!status.unresolvedTransactions().isEmpty()) {
-sections.add(formatTransactions(status.unresolvedTransactions()));
-}
-List<MoveStatus> runningMoves =
+            sections.add(formatTransactions(status.unresolvedTransactions()));
+        }
+        List<MoveStatus> runningMoves =
                 status.moves().stream().filter(move -> !move.hasEnded()).toList();
         sections.add(runningMoves.isEmpty() ? "No move is running." : MoveReport.formatList(runningMoves));
         sections.addAll(formatPlacement(status.placement()));
@@ -103,14 +103,20 @@ List<MoveStatus> runningMoves =
     }
 
     private static String formatTransactions(List<TransactionStatus> transactions) {
-Table table = new Table("UNRESOLVED TRANSACTION", "SHARD", "AGE", "STATE", "HOME KEY", "PARTICIPANT KEYS");
-transactions.stream().limit(MAX_TRANSACTION_COUNT).forEach(transaction -> table.addRow(
-transaction.attemptId(), transaction.shardId(), transaction.ageMillis() / 1_000 + " s",
-transaction.isCommitted() ? "committed" : "locked", transaction.homeKey(), String.join(" ", transaction.participantKeys())));
-return table + (transactions.size() > MAX_TRANSACTION_COUNT ? "\n--json lists " + transactions.size() : "");
-}
+        Table table = new Table("UNRESOLVED TRANSACTION", "SHARD", "AGE", "STATE", "HOME KEY", "PARTICIPANT KEYS");
+        transactions.stream()
+                .limit(MAX_TRANSACTION_COUNT)
+                .forEach(transaction -> table.addRow(
+                        transaction.attemptId(),
+                        transaction.shardId(),
+                        transaction.ageMillis() / 1_000 + " s",
+                        transaction.isCommitted() ? "committed" : "locked",
+                        transaction.homeKey(),
+                        String.join(" ", transaction.participantKeys())));
+        return table + (transactions.size() > MAX_TRANSACTION_COUNT ? "\n--json lists " + transactions.size() : "");
+    }
 
-private static String formatTermChanges(List<TermChange> changes) {
+    private static String formatTermChanges(List<TermChange> changes) {
         Table table = new Table("TIME", "GROUP", "NEW TERM", "REASON");
         changes.reversed().stream()
                 .limit(MAX_TERM_CHANGE_COUNT)
