@@ -88,7 +88,7 @@ final class ReadExecutor {
         if (call.requiredSequence == NO_SEQUENCE) {
             call.requiredSequence = call.isFresh()
                     ? shard.getReplica().getCommittedSequence()
-                    : Math.max(call.request.floorSequence(), call.request.tokenSequence());
+                    : Math.max(call.floorSequence, call.request.tokenSequence());
         }
         executeRead(call, shard, shard.getReplica());
     }
