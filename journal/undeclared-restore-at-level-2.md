@@ -13,3 +13,6 @@ that `cluster restore` would (`RestoreDetector`). It does so only if it could ap
 recovery. Running one after every power loss would end the moves, need every member, and lift the commit floor without an operator. A group that starts without its third disk is not recovered for the same reason.
 
 **Tests.** `FormatLevel2RestoreTest.undeclaredRestoreReusesNoKeyVersion`. Its variant with restarted routers is expected to fail.
+
+**Later.** `RestoreDetector` went with the other repairs of undeclared restores. Level 2 only allowed a rollback to commit 48bf49c7, and release 0.2.0 reads level 3. An election
+therefore now raises level 2 to 3 before it appoints a primary, and the handshake refuses a process without level 3. Both variants of the test pass, and the wait of 5.5 s is not needed.

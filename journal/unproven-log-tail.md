@@ -17,7 +17,7 @@ to the group's last forced recovery. Earlier terms are left out, because the log
 | Take the source's term in the move's plan as proof | A plan of one term can begin in the next, after that term has replaced the tail |
 | Log the source's terms in the target at each move | It would also cover the case below for this one write, but adds to every move for a case in which the recovery already reports a loss |
 
-## The coordinators and two disks are lost together: open
+## The coordinators and two disks are lost together: the first argument
 
 Take members A, B and C, a shard at sequence 0, and a request R.
 
@@ -54,3 +54,21 @@ The first version asked at every election. The additional messages changed the t
 
 An independent review by a model accepted the argument only for the retry's reply. The other two parts remain known issues, with expected failures, because this page itself names a fix for each:
 a sequence skip in every term for the tokens, and the source's terms in the target's log for the dropped write. The argument also assumes that no other state remains, but a former owner's log does.
+
+## The fix: unique sequences
+
+From format level 4, every term that may replace entries skips sequences, with the existing restart skip. That fixed both issues, so the source's terms were not needed: if a sequence
+names one write in all histories, a former owner's log that passed it without a skip proves that this write committed.
+
+| Attempt | Result |
+|---|---|
+| Skip in every term | Not built. A switchover replaces nothing, and each skip adds a range to the shard's state for good |
+| Skip unless the last primary's process reports the appointee's log end | 1 of 1,177 scripted cases failed: a switchover skipped because both followers had replied 0.1 ms before the primary. A planned term now waits for that reply, within its existing 100 ms |
+| Commit the whole uncertain log before the former owner's log continues it | Wrong if the primary failed during the move, because its last write was replaced. The log takes effect only up to the first sequence that the other history skipped |
+
+Cleanups and conversions used to precede the skip, and now follow it.
+
+**Cost.** After a shard's first failover its sequences have 16 digits, so a token holds about 40 shards instead of 60 to 90. Each failover adds one range of about 30 bytes to each shard that is then written.
+
+**What remains.** A target that activates without the last unacknowledged writes of a handoff reuses their sequences, so the writes after a `Handoff` in an uncertain log are treated as before.
+A skip by the source's successor would make its store look more recent than the target's, and one in every move would add a range for each. Level 3 is unchanged too, because a coordinator of 0.2.0 may have appointed the missed term.

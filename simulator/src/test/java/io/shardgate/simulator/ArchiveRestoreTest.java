@@ -1,5 +1,9 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.message.BackupMessage.DownloadReply;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.Message;
+import java.util.Map;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -156,6 +160,30 @@ class ArchiveRestoreTest {
         assertThat(replies).allMatch(Reply::isError);
         loss.endFault();
         assertRestored("checkpointed", "logged");
+    }
+
+    /** Without replies the download does not end, and without appointments no group logs its restored shards. */
+    @ParameterizedTest
+    @ValueSource(classes = {DownloadReply.class, Appoint.class})
+    void directoriesRestoreOnlyIfTheyWereCopiedAfterTheRestore(Class<? extends Message> droppedType) {
+        startTarget(2, 2);
+        Fault loss = target.network.dropMessages(Scenario.hasType(droppedType));
+        target.cluster.getAdmin().sendCommand(command, SECOND, _ -> {});
+        target.runUntilSent(Scenario.hasType(droppedType));
+        Map<String, byte[]> unfinished = target.cluster.getMetadata().copyContents();
+        loss.endFault();
+        assertRestored("checkpointed", "logged");
+        Map<String, byte[]> finished = target.cluster.getMetadata().copyContents();
+        target.cluster.getHosts().forEach(Host::killProcess);
+        target.cluster.getMetadata().restoreContents(Map.of());
+        target.cluster.getCoordinators().forEach(Host::startProcess);
+
+        assertThat(target.cluster
+                        .runCommand(AdminCommand.RestoreCluster.createCommand(1, unfinished, List.of(0)), AdminResult.Failed.class)
+                        .reason())
+                .contains("unfinished 'backup restore'");
+        target.cluster.runCommand(
+                AdminCommand.RestoreCluster.createCommand(2, finished, List.of(0)), AdminResult.Restored.class);
     }
 
     private void startTarget(long seed, int groupCount) {

@@ -1,5 +1,8 @@
 package io.shardgate.simulator;
 
+import io.shardgate.coordinator.metadata.MetadataStore;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.coordinator.metadata.StoredMetadata;
@@ -14,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A cluster at format level 2 stores nothing that prevents its rollback. */
+/** The backup has format level 2, which this release raises before it appoints a primary. */
 class FormatLevel2RestoreTest extends BackupFixture {
     private static final AdminCommand ADD_POOL = new AdminCommand.AddPool(new PoolSpecification("eu", 1, ""));
     private static final String POOL_KEY = "{@eu:player}:gold";
@@ -27,14 +30,14 @@ class FormatLevel2RestoreTest extends BackupFixture {
     }
 
     @Test
-    void restartSkipsNoSequence() {
+    void restartRaisesTheLevelOnlyAsFarAsThePreviousReleaseSupports() {
         cluster.runCommand(ADD_POOL, AdminResult.Done.class);
         runForSeconds(2);
         runCommand("SET", POOL_KEY, "1");
 
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(2);
-        assertThat(fetchVersion(KEY)).isEqualTo(2);
-        assertThat(fetchVersion(POOL_KEY)).isEqualTo(1);
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
+        assertThat(fetchVersion(KEY)).isGreaterThan(1L << 40);
+        assertThat(fetchVersion(POOL_KEY)).isGreaterThan(1L << 40);
     }
 
     @Test
@@ -51,15 +54,25 @@ class FormatLevel2RestoreTest extends BackupFixture {
         assertThat(fetchVersion(POOL_KEY)).isGreaterThan(1L << 40);
     }
 
-    @Test
-    void restartWithOldMetadataSkipsNoSequence() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undeclaredRestoreReusesNoKeyVersion(boolean isRouterRestarted) {
+        String lostToken = fetchReply("SESSION", "NEW", "GET", KEY).getElement(0).getText();
+        long lostVersion = fetchVersion(KEY);
         stopServers();
-        cluster.getMetadata().restoreContents(backup.metadata());
+        copyFilesBack(backup);
+        assertThat(StoredMetadata.decodeFormatLevel(backup.metadata().get(MetadataStore.FORMAT_KEY))).isEqualTo(2);
+        if (isRouterRestarted) {
+            router.killProcess();
+            router.startProcess();
+        }
         startServers();
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
 
         runCommand("SET", KEY, "new");
 
-        assertThat(fetchVersion(KEY)).isEqualTo(3);
+        assertThat(fetchVersion(KEY)).isGreaterThan(lostVersion);
+        assertThat(runCommand("SESSION", lostToken, "GET", KEY)).startsWith("BADTOKEN");
     }
 
     @Test
@@ -77,17 +90,18 @@ class FormatLevel2RestoreTest extends BackupFixture {
 
     /** Release 0.2.0 kept the level, and advanced the generations to the clock. */
     @Test
-    void poolWaitsForTheUpgradeAfterARestoreThatKeptTheLevel() {
+    void newPoolReusesNoKeyVersionAfterARestoreThatKeptTheLevel() {
         stopServers();
         editMetadata(stored -> List.of(
                 stored.groups().getFirst().withRecovering(true),
                 new StoredMetadata.ShardRecord(new ShardRoute(0, 1_800_000_000, 0))));
         startServers();
-        List<AdminResult> results = new ArrayList<>();
-        cluster.getAdmin().sendCommand(ADD_POOL, 5 * Durations.SECOND, results::add);
-        runForSeconds(7);
 
-        assertThat(results).singleElement().asString().contains("run 'cluster upgrade' first");
+        cluster.runCommand(ADD_POOL, AdminResult.Done.class);
+        runForSeconds(2);
+        runCommand("SET", POOL_KEY, "1");
+
+        assertThat(fetchVersion(POOL_KEY)).isGreaterThan(1L << 40);
     }
 
     private long fetchVersion(String key) {

@@ -1,5 +1,12 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
+import io.shardgate.core.admin.AdminCommand.MoveShard;
+import io.shardgate.core.codec.FormatLevels;
+import org.junit.jupiter.params.ParameterizedClass;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,9 +26,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups are recovered at once from old disks. Only the log of group 2 has their later writes. */
+@ParameterizedClass
+@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES})
 class FormerOwnerLogTest extends RecoveryFixture {
-    FormerOwnerLogTest() {
-        super(3, 3);
+    private final boolean hasUniqueSequences;
+
+    FormerOwnerLogTest(int formatLevel) {
+        super(3, 3, formatLevel);
+        hasUniqueSequences = formatLevel >= FormatLevels.UNIQUE_SEQUENCES;
     }
 
     /** After 100 ms, the first writes are only in the logs of the old disks. */
@@ -67,23 +79,57 @@ class FormerOwnerLogTest extends RecoveryFixture {
         assertThat(readValue(token)).isEqualTo("200");
     }
 
-    @Test
-    @ExpectedFailure("the write in the former owner's log")
-    void logContinuesACopyWhoseOwnLogIsUncertain() {
-        recoverFromOldDisk(() -> {}, this::deleteAppointments);
+    /** Only a unique sequence shows that the second write was executed on the rows of the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logContinuesACopyWhoseOwnLogIsUncertain(boolean isAllMetadataLost) {
+        String token = recoverFromOldDisk(() -> {}, isAllMetadataLost ? this::rebuildCoordinators : this::deleteAppointments);
 
-        assertThat(scenario.runCommand("GET", key))
-                .as("the write in the former owner's log")
-                .hasToString("200");
+        assertThat(scenario.runCommand("GET", key)).hasToString(hasUniqueSequences ? "200" : "100");
+        assertThat(readCounter(token).toString()).contains(hasUniqueSequences ? ", 200]" : "BADTOKEN");
     }
 
-    /** Nothing then shows that the first write committed, and the second one cannot be applied to other rows. */
+    /** The old disk is that of a primary that failed during the move, and its last write never committed. */
     @Test
-    void tokenOfTheDroppedWriteIsRefusedIfTheAppointmentsAreLostWithTheDisks() {
-        String token = recoverFromOldDisk(() -> {}, this::deleteAppointments);
+    void logContinuesNoWriteThatALaterTermReplaced() {
+        String replacedKey = key + ":replaced";
+        StorageHost holder = scenario.getPrimary(0);
+        Fault importDelay = scenario.network.dropMessages(Scenario.hasType(ImportStatus.class)
+                .and(envelope -> ((ImportStatus) envelope.message()).committedSequence() >= 0));
+        scenario.cluster.getAdmin().sendCommand(new MoveShard(0, 2), SECOND, _ -> {});
+        scenario.runForMillis(1_000);
+        scenario.runCommand("SET", key, "100");
+        Fault partition = scenario.network.dropMessages(
+                envelope -> envelope.sender().equals(holder) && envelope.receiver() instanceof StorageHost);
+        RouterHost lostRouter = scenario.cluster.getRouters().getLast();
+        RouterConnection.sendSingleCommand(lostRouter, List.of("SET", replacedKey, "1"), _ -> {});
+        scenario.runForMillis(100);
+        DiskImage oldImage = holder.getImage().createCopy();
+        List.of(holder, lostRouter).forEach(Host::killProcess);
+        partition.endFault();
+        scenario.awaitFailover(holder);
+        importDelay.endFault();
+        holder.startProcess();
+        scenario.runUntil(() -> holder.getStatus().isVerified());
+        lostRouter.startProcess();
+        scenario.cluster.waitUntilHealthy();
+        assertThat(scenario.cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(2);
+        scenario.runCommand("INCRBY", key, "100");
+        scenario.completeMove(0, 0);
+        scenario.runForMillis(5_000);
+        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+        members.forEach(host -> host.replaceImage(host.equals(holder) ? oldImage : new DiskImage()));
+        deleteAppointments();
+        members.forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+        if (!hasUniqueSequences) {
+            scenario.checkers.shards().forgetRows(0, 2);
+        }
 
-        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
-        assertThat(scenario.runCommand("GET", key)).hasToString("100");
+        runRecovery(new RecoverGroup(0));
+
+        assertThat(scenario.runCommand("GET", key)).hasToString(hasUniqueSequences ? "200" : "100");
+        assertThat(scenario.runCommand("GET", replacedKey).isNull()).isEqualTo(hasUniqueSequences);
     }
 
     /** Only the old disk's log has the first write, and only the former owner's log the second, whose token is returned. */

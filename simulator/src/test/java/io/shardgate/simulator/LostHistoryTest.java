@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.codec.FormatLevels;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
@@ -21,9 +23,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens, key versions and watches tell the writes that a forced recovery kept from those that it lost. */
+@ParameterizedClass
+@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES})
 class LostHistoryTest extends RecoveryFixture {
-    LostHistoryTest() {
-        super(2, 2);
+    private final boolean hasUniqueSequences;
+
+    LostHistoryTest(int formatLevel) {
+        super(2, 2, formatLevel);
+        hasUniqueSequences = formatLevel >= FormatLevels.UNIQUE_SEQUENCES;
     }
 
     @ParameterizedTest
@@ -91,31 +98,25 @@ class LostHistoryTest extends RecoveryFixture {
         assertThat(passesVersionGuard(getSequence(token))).isTrue();
     }
 
-    /** No file and no process tells this history from that of {@link #tokenAndKeyVersionOfAMissedTermAreRefused}. */
+    /** Without unique sequences, nothing tells this history from that of {@link #tokenAndKeyVersionOfAMissedTermAreRefused}. */
     @Test
-    void newSessionReadsAndRetriesAKeptWriteWhoseCommitNothingProves() {
+    void keptWriteIsReadAndRetriedIfItsRouterIsLostWithTheCoordinatorsAndTwoDisks() {
         String token = recoverAfterLossOfCoordinators(scenario.router::killProcess);
 
-        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
-        assertThat(passesVersionGuard(getSequence(token))).isFalse();
+        if (hasUniqueSequences) {
+            assertThat(readCounter(token).toString()).endsWith(", 1]");
+        } else {
+            assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+            scenario.checkers.shards().forgetSequence(0, "increment-0");
+        }
+        assertThat(passesVersionGuard(getSequence(token))).isEqualTo(hasUniqueSequences);
         assertThat(readValue(SessionToken.NEW)).isEqualTo("1");
-        scenario.checkers.shards().forgetSequence(0, "increment-0");
         Reply retry = scenario.runCommand("SESSION", "NEW", "REQID", "increment-0", "INCR", key);
         assertThat(retry.getElement(1).getText()).isEqualTo("1");
         assertThat(readValue(retry.getElement(0).getText())).isEqualTo("1");
         assertThat(passesVersionGuard(
                         Long.parseLong(scenario.runCommand("KEYVERSION", key).getText())))
                 .isTrue();
-    }
-
-    @Test
-    @ExpectedFailure("the reply to the token of a kept write")
-    void tokenOfKeptWriteIsAcceptedIfItsRouterIsLostWithTheCoordinatorsAndTwoDisks() {
-        String token = recoverAfterLossOfCoordinators(scenario.router::killProcess);
-
-        assertThat(readCounter(token).toString())
-                .as("the reply to the token of a kept write")
-                .endsWith(", 1]");
     }
 
     @Test
@@ -189,7 +190,7 @@ class LostHistoryTest extends RecoveryFixture {
                 .doesNotContain("BADTOKEN");
     }
 
-    /** The survivor's uncommitted write has the sequence of another write, which the next term acknowledged. */
+    /** The next term replaces the survivor's uncommitted write, and at level 3 gives its sequence to another one. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void tokenAndKeyVersionOfAMissedTermAreRefused(boolean areAppointmentsLost) {
@@ -204,7 +205,7 @@ class LostHistoryTest extends RecoveryFixture {
         scenario.awaitFailover(survivor);
         scenario.runForMillis(3_000);
         String lostToken = incrementCounter();
-        assertThat(getSequence(lostToken)).isEqualTo(getSequence(keptToken) + 1);
+        assertThat(getSequence(lostToken) > getSequence(keptToken) + 1).isEqualTo(hasUniqueSequences);
         if (areAppointmentsLost) {
             deleteAppointments();
         }

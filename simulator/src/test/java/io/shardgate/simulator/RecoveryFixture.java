@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.cluster.ClusterSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +29,11 @@ abstract class RecoveryFixture {
 
     RecoveryFixture(int groupCount, int shardCount) {
         this(new Scenario(groupCount, shardCount));
+    }
+
+    RecoveryFixture(int groupCount, int shardCount, int formatLevel) {
+        this(new Scenario(1, ClusterSettings.createDefault(groupCount, 2, shardCount),
+                cluster -> cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(formatLevel))));
     }
 
     RecoveryFixture(Scenario scenario) {

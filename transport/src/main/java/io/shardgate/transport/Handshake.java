@@ -152,13 +152,13 @@ abstract class Handshake extends ByteToMessageDecoder {
     static void requireCommonFormatLevel(Greeting greeting) throws HandshakeException {
         if (!hasCommonFormatLevel(greeting)) {
             throw new HandshakeException("the other side supports the format levels " + greeting.minFormatLevel()
-                    + " to " + greeting.maxFormatLevel() + ", and this side " + FormatLevels.MIN_SUPPORTED + " to "
+                    + " to " + greeting.maxFormatLevel() + ", and this side " + FormatLevels.MIN_RUNNING + " to "
                     + FormatLevels.MAX_SUPPORTED);
         }
     }
 
     static boolean hasCommonFormatLevel(Greeting greeting) {
-        return Math.max(greeting.minFormatLevel(), FormatLevels.MIN_SUPPORTED)
+        return Math.max(greeting.minFormatLevel(), FormatLevels.MIN_RUNNING)
                 <= Math.min(greeting.maxFormatLevel(), FormatLevels.MAX_SUPPORTED);
     }
 
@@ -169,7 +169,7 @@ abstract class Handshake extends ByteToMessageDecoder {
                 code,
                 secret != null,
                 nonce,
-                FormatLevels.MIN_SUPPORTED,
+                FormatLevels.MIN_RUNNING,
                 FormatLevels.MAX_SUPPORTED,
                 server,
                 identity.getAnnouncedCoordinators(),

@@ -48,6 +48,10 @@ public final class FormatLevelManager {
         this.candidates = candidates;
         this.level = storedLevel;
         this.durableLevel = storedLevel;
+        int minLevel = Math.min(FormatLevels.MIN_RUNNING, context.getMaxFormatLevel());
+        if (storedLevel < minLevel) {
+            raiseLevel(minLevel, "restored disks would otherwise reuse sequences");
+        }
     }
 
     int getFormatLevel() {

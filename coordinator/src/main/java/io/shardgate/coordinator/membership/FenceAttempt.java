@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.coordinator.state.SequenceSkipRule;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
@@ -168,7 +169,8 @@ final class FenceAttempt {
         boolean couldImprove = isAvoided(best)
                 || !best.isVerified()
                 || !isIntactWithSpace(best)
-                || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
+                || (!preference.preferredNodeId().isEmpty()
+ && (!isPreferred(best) || SequenceSkipRule.isAwaitingLastPrimary(group, current)));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
             return;
         }
@@ -214,7 +216,7 @@ final class FenceAttempt {
                 state.getPoolCatalog().withoutProposal(),
                 excludedNodeId,
                 context.writer.getFormatLevel(),
-                forced == null ? computeRestartSequence() : 0,
+                computeRestartSequence(appointee),
                 state.restore.listRestoredShards(group));
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
@@ -233,11 +235,8 @@ final class FenceAttempt {
                 syncFollowerId);
     }
 
-    /** Restarted members cannot tell whether their disks are restored copies, so the term may lack writes that clients saw. */
-    private long computeRestartSequence() {
-        boolean mayLackWrites = group.listNodes(Node::isVerified).isEmpty()
-                || replies.values().stream().filter(FenceReply::isVerified).count() < 2;
-        return mayLackWrites && group.isCreated() && context.writer.getFormatLevel() >= FormatLevels.RESTART_SKIPS
+    private long computeRestartSequence(FenceReply appointee) {
+        return SequenceSkipRule.isSkipRequired(group, appointee, replies.values(), context.writer.getFormatLevel())
                 ? ClockSequences.computeClockSequence(context.getWallClockMillis())
                 : 0;
     }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.metadata;
 
+import java.util.Optional;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.ClusterIds;
@@ -24,9 +25,7 @@ public final class MetadataImport {
     public MetadataImport(AdminCommand.RestoreCluster command, int maxFormatLevel, long randomBits) {
         Map<String, byte[]> contents = new TreeMap<>();
         command.metadata().forEach(entry -> contents.put(entry.key(), entry.value()));
-        // A lower level would reuse the sequences of a pool that was added after the backup.
-        formatLevel = Math.max(
-                FormatLevels.RESTART_SKIPS, StoredMetadata.decodeFormatLevel(contents.get(MetadataStore.FORMAT_KEY)));
+        formatLevel = StoredMetadata.decodeFormatLevel(contents.get(MetadataStore.FORMAT_KEY));
         FormatLevels.checkSupported("the backup", formatLevel, maxFormatLevel);
         StoredMetadata backup = StoredMetadata.decodeEntries(contents);
         long oldClusterId = backup.cluster().clusterId();
@@ -34,6 +33,9 @@ public final class MetadataImport {
             throw new IllegalArgumentException(
                     "neither clusterId=" + oldClusterId + " nor backupId=" + command.backupId() + " may be 0");
         }
+        findUnfinishedRestore(backup).ifPresent(problem -> {
+            throw new IllegalArgumentException(problem);
+        });
         cluster = backup.cluster()
                 .withClusterId(ClusterIds.createClusterId(
                         ClusterIds.getDefaultShardCount(oldClusterId), ClusterIds.hasPools(oldClusterId), randomBits))
@@ -49,6 +51,19 @@ public final class MetadataImport {
         writer.putEntry(new FormatRecord(formatLevel));
         writer.setFormatLevel(formatLevel);
         writeBatch(writer, 0, onDurable);
+    }
+
+    /** Describes the restore from an archive in {@code backup}, if a group may not have logged its restored shards yet. */
+    public static Optional<String> findUnfinishedRestore(StoredMetadata backup) {
+        boolean hasUncreatedGroup = backup.groups().stream()
+                .anyMatch(group -> !group.isCreated()
+                        && !backup.cluster().removedGroupIds().contains(group.groupId())
+                        && backup.restoredGroups().stream().anyMatch(restored -> restored.groupId() == group.groupId()));
+        return Optional.ofNullable(backup.restore())
+                .filter(restore -> restore.clusterId() == backup.cluster().clusterId()
+                        && (!restore.isDownloaded() || hasUncreatedGroup))
+                .map(restore -> "the directories were copied during an unfinished 'backup restore' of point="
+                        + restore.source().pointName() + "; restore that archive again instead");
     }
 
     public static boolean isInterrupted(StoredMetadata stored) {

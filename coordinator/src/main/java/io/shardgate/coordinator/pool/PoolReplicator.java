@@ -49,7 +49,7 @@ public final class PoolReplicator {
         PoolDefinition proposal = merged.proposal();
         if (proposal != null && findAcceptanceBlocker(proposal).isEmpty()) {
             LOGGER.info("every group has stored the proposal; creating {}", proposal);
-            long initialSequence = canSkipSequences() && (isClusterRestored() || hasGroupRestarted())
+            long initialSequence = isClusterRestored() || hasGroupRestarted()
                     ? ClockSequences.computeClockSequence(context.getWallClockMillis())
                     : 0;
             saveAndBroadcast(state.getPoolsRecord().withPlacedPool(proposal.withInitialSequence(initialSequence)));
@@ -92,9 +92,6 @@ public final class PoolReplicator {
         } else if (!state.getGroups().keySet().containsAll(proposal.initialGroupIds())) {
             return "one of its groups " + proposal.initialGroupIds()
                     + " is unknown; start it, or repeat 'pool add' if it was removed";
-        } else if (isClusterRestored() && !canSkipSequences()) {
-            return "run 'cluster upgrade' first, because below formatLevel=" + FormatLevels.RESTART_SKIPS
-                    + " the pool would reuse the sequences that a restore has undone";
         }
         for (Group group : state.getGroups().values()) {
             if (!group.hasCommittedPools(state.getPoolCatalog())) {
@@ -124,10 +121,6 @@ public final class PoolReplicator {
                 || state.getShards().stream()
                         .flatMap(shard -> state.recoveryRecords.listLostRanges(shard.id).stream())
                         .anyMatch(SequenceRange::isRestart);
-    }
-
-    private boolean canSkipSequences() {
-        return context.writer.getFormatLevel() >= FormatLevels.RESTART_SKIPS;
     }
 
     private void sendCatalog(Collection<Group> groups) {

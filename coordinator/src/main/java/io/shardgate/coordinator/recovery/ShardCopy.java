@@ -110,13 +110,32 @@ record ShardCopy(
     void requestReplay(Answer logHolder) {
         Holdings holdings = holder.holdings();
         // Only a node of this release that has no primary reports its term starts.
-        boolean canCommit =
-                holdings.isKeptLogCertain() && !holdings.termStarts().isEmpty();
-        if (canCommit && sequence > committedSequence && holdings.commitIndex() < commitIndex) {
+        boolean canCommit = !holdings.termStarts().isEmpty() && holdings.commitIndex() < commitIndex;
+        long sharedSequence = findSharedSequence(logHolder);
+        if (canCommit && holdings.isKeptLogCertain() && sequence > committedSequence) {
             requestCommit();
+        } else if (canCommit && sharedSequence > committedSequence) {
+            holder.node()
+                    .sendMessage(new CommitKeptLog(
+                            holdings.incarnation(), holdings.term(), commitIndex, shardId, sharedSequence));
         } else {
             sendFetch(logHolder, committedSequence, true);
         }
+    }
+
+    /** Returns the last sequence of this copy that, by the log of {@code member}, stands for no write of another history. */
+    long findUniqueSequence(Answer member) {
+        ShardView view = member.findView(shardId);
+        return Math.max(committedSequence, view == null ? 0 : Math.min(sequence, view.uniqueSequence()));
+    }
+
+    /** The history of {@code logHolder} went further than this copy, so it has each write whose unique sequence it did not skip. */
+    private long findSharedSequence(Answer logHolder) {
+        long uniqueSequence = findUniqueSequence(holder);
+        return requireNonNull(logHolder.findView(shardId)).lostRanges().stream()
+                .filter(range -> uniqueSequence <= range.last())
+                .mapToLong(range -> range.firstRefused() - 1)
+                .reduce(uniqueSequence, Math::min);
     }
 
     private void requestCommit() {

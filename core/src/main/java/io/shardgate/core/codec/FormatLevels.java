@@ -5,8 +5,11 @@ package io.shardgate.core.codec;
  * connect if their ranges overlap.
  */
 public final class FormatLevels {
-    /** The oldest level at which this build can run. Format 1 is only read by the migration. */
+    /** The oldest level whose data this build can read and write. Format 1 is only read by the migration. */
     public static final int MIN_SUPPORTED = 2;
+
+    /** The oldest level at which this build runs a cluster. An election raises a lower one, and every peer must support it. */
+    public static final int MIN_RUNNING = 3;
 
     /** The newest level that this build can read and write. */
     public static final int MAX_SUPPORTED = 4;
@@ -24,6 +27,9 @@ public final class FormatLevels {
 
     /** The first level at which a restarted coordinator relies on its continuity record. An earlier release would not update it. */
     public static final int COORDINATOR_CONTINUITY = 4;
+
+    /** The first level at which every term that may replace entries skips their sequences. */
+    public static final int UNIQUE_SEQUENCES = 4;
 
     private FormatLevels() {}
 

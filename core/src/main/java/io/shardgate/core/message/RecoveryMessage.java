@@ -67,12 +67,22 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(7) boolean precedesReleasedStore)
             implements RecoveryMessage {}
 
-    /** Coordinator to a member that is fenced in {@code term}: let the log take effect, so that a copy of a store includes it. */
+    /**
+     * Coordinator to a member that is fenced in {@code term}: let the log take effect, so that a copy of a store includes it.
+     *
+     * @param sequence if not 0, the log takes effect only until {@code shardId} has reached it
+     */
     @Tag(223)
     record CommitKeptLog(
             @Tag(1) long incarnation,
             @Tag(2) long term,
-            @Tag(3) long index) implements RecoveryMessage {}
+            @Tag(3) long index,
+            @Tag(4) int shardId,
+            @Tag(5) long sequence) implements RecoveryMessage {
+        public CommitKeptLog(long incarnation, long term, long index) {
+            this(incarnation, term, index, 0, 0);
+        }
+    }
 
     /** Coordinator to a serving primary, which answers with {@link TermHistoryReply}. */
     @Tag(430)
@@ -108,6 +118,7 @@ public sealed interface RecoveryMessage extends Message {
      *
      * @param sequence the last one in the log, or -1 if the group has no store of the shard
      * @param releasedSequence the last one that the committed log wrote to a move's store before it released that store, or 0
+     * @param uniqueSequence the last uncommitted one that no other history can have given to another write, or 0
      */
     record ShardView(
             @Tag(1) ShardRoute route,
@@ -117,7 +128,8 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(5) long sequence,
             @Tag(6) boolean hasUncommittedWrites,
             @Tag(7) List<SequenceRange> lostRanges,
-            @Tag(8) long releasedSequence) {}
+            @Tag(8) long releasedSequence,
+            @Tag(9) long uniqueSequence) {}
 
     /**
      * An intact store, whether or not the node's log refers to it.

@@ -1,5 +1,6 @@
 package io.shardgate.server.restore;
 
+import io.shardgate.coordinator.metadata.MetadataImport;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
@@ -35,6 +36,7 @@ public final class BackupCompleteness {
                 .map(BackupManifest.StorageCopy::member)
                 .toList();
         List<String> problems = new ArrayList<>();
+        MetadataImport.findUnfinishedRestore(metadata).ifPresent(problems::add);
         Set<String> nodeIds = new HashSet<>();
         for (MemberIdentity member : members) {
             if (!nodeIds.add(member.nodeId())) {

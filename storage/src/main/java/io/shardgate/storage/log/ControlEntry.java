@@ -48,7 +48,7 @@ public sealed interface ControlEntry {
      * The first entry of each term. The first entry of a group also creates its shards.
      *
      * @param formatLevel acts as a {@link FormatLevelRaise}, and applies to this entry too
-     * @param restartSequence if not 0, each shard skips to this clock sequence before its next client write or move
+     * @param restartSequence if not 0, each shard skips to this clock sequence before its next write or move
      * @param restoredShards the created shards whose stores come from an archive, and continue after their last range
      */
     @Tag(1)

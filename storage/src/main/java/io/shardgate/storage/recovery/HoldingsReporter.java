@@ -160,7 +160,7 @@ final class HoldingsReporter {
                         report.keptEnd(),
                         report.isKeptLogCertain(),
                         projection.listShards().stream()
-                                .map(this::describeShard)
+                                .map(shard -> describeShard(projection, shard))
                                 .toList(),
                         data.replicas().listReplicas().stream()
                                 .map(replica -> describeStore(projection, replica))
@@ -171,7 +171,7 @@ final class HoldingsReporter {
                         data.state().getCommitIndex()));
     }
 
-    private ShardView describeShard(ShardState shard) {
+    private ShardView describeShard(LogProjection projection, ShardState shard) {
         MoveRole role = switch (shard.getPhase()) {
             case ABSENT, OWNED -> MoveRole.NONE;
             case PREPARING, IMPORTING -> MoveRole.TARGET;
@@ -189,7 +189,8 @@ final class HoldingsReporter {
                 shard.getLostRanges(),
                 !shard.getPhase().hasStore() && shard.getStoreId().moveId() > 0 && isReleased(shard)
                         ? shard.getSequence()
-                        : 0);
+                        : 0,
+                projection.getUniqueSequence(shard.getShardId()));
     }
 
     private static StoreView describeStore(LogProjection projection, ShardReplica replica) {

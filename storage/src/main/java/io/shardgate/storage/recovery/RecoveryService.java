@@ -1,5 +1,6 @@
 package io.shardgate.storage.recovery;
 
+import io.shardgate.storage.state.GroupState;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RecoveryMessage;
@@ -40,6 +41,7 @@ public final class RecoveryService {
     private final HoldingsReporter reporter;
     private @Nullable Fetch fetch;
     private long requestedNanos;
+    private @Nullable CommitKeptLog pendingCommit;
 
     public RecoveryService(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
@@ -55,8 +57,10 @@ public final class RecoveryService {
             when roles.findServingPrimary() != null -> sendTermHistory(coordinator);
             case FetchStore request
             when isFetchNeeded(request) && !isFetchingForOtherRecovery(request) -> startFetch(request);
-            case CommitKeptLog request
-            when isFenced(request.incarnation(), request.term()) -> data.state().advanceCommit(request.index());
+            case CommitKeptLog request -> {
+                pendingCommit = request;
+                advanceCommit();
+            }
             default -> {}
         }
     }
@@ -68,6 +72,7 @@ public final class RecoveryService {
     }
 
     public void handleTick() {
+        advanceCommit();
         reporter.advanceReplays();
         if (fetch == null
                 || !isFetchNeeded(fetch.request())
@@ -85,6 +90,31 @@ public final class RecoveryService {
             // The compactor deletes the copy if another member has been appointed meanwhile.
             data.replicas().installCopy(getCopyId(request), copy, data.compactor()::requestSave);
         }
+    }
+
+    /** A commit up to a sequence advances by single entries, and continues at the next tick if one has to wait. */
+    private void advanceCommit() {
+        CommitKeptLog request = pendingCommit;
+        GroupState state = data.state();
+        pendingCommit = null;
+        if (request == null || !isFenced(request.incarnation(), request.term())) {
+            return;
+        } else if (request.sequence() == 0) {
+            state.advanceCommit(request.index());
+            return;
+        }
+        while (state.getKnownCommitIndex() < request.index() && !hasReachedSequence(request)) {
+            if (state.getCommitIndex() < state.getKnownCommitIndex()) {
+                pendingCommit = request;
+                return;
+            }
+            state.advanceCommit(state.getCommitIndex() + 1);
+        }
+    }
+
+    private boolean hasReachedSequence(CommitKeptLog request) {
+        ShardState shard = data.state().findShard(request.shardId());
+        return shard != null && shard.getSequence() >= request.sequence();
     }
 
     private void sendTermHistory(Peer coordinator) {

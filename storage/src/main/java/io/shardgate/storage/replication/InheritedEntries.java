@@ -28,8 +28,6 @@ final class InheritedEntries {
     }
 
     private static boolean mayChangeShards(ControlEntry control) {
-        return control instanceof ControlEntry.TermBegin begin
-                ? begin.restartSequence() != 0
-                : !(control instanceof ControlEntry.CommitSetChange || control instanceof ControlEntry.NoOperation);
+        return !(control instanceof ControlEntry.TermBegin || control instanceof ControlEntry.CommitSetChange || control instanceof ControlEntry.NoOperation);
     }
 }

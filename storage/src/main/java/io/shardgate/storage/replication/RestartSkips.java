@@ -9,11 +9,11 @@ import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Keeps a restarted group, whose disks may be restored copies, from reusing the sequences of writes that they lack. */
+/** Keeps a primary from reusing the sequences of writes that its log lacks, after a failover or on restored disks. */
 public final class RestartSkips {
     private RestartSkips() {}
 
-    /** Must precede each client's write to {@code shard}, and each move of it. */
+    /** Must precede each write to {@code shard}, and each move of it. */
     public static void appendSkipIfDue(Primary primary, ShardState shard) {
         long restartSequence = shard.getRestartSequence();
         if (restartSequence == 0) {

@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.storage.replication.RestartSkips;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.migration.Format1Conversion.Cursor;
@@ -62,6 +63,8 @@ final class ShardMaintenance {
         if (!isConverting && canConvert(shard, isWritable)) {
             LOGGER.info("Converting the rows of shardId={} from format 1", shard.getShardId());
             isConverting = true;
+            // The converted rows depend on the sequence at which they are computed.
+            RestartSkips.appendSkipIfDue(appender.primary(), shard);
             new Conversion(shard, isWritable).runStep(false);
         }
     }
@@ -75,6 +78,7 @@ final class ShardMaintenance {
 
     private void logUnlessEmpty(ShardState shard, List<RowChange> changes) {
         if (!changes.isEmpty()) {
+            RestartSkips.appendSkipIfDue(appender.primary(), shard);
             appender.logChanges(shard, changes);
         }
     }

@@ -1,5 +1,6 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.core.codec.FormatLevels;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
@@ -23,12 +24,15 @@ public final class LogProjection {
     private final int groupId;
     private final TreeMap<Integer, ShardState> shardsById = new TreeMap<>();
     private final Map<StoreId, MovedStore> movedStoresById = new HashMap<>();
+    private final Map<Integer, Long> uniqueSequencesByShardId = new HashMap<>();
+    private final boolean hasUniqueSequences;
     private PoolCatalog pools;
     private long index;
     private long recoveryTerm;
 
     public LogProjection(MemberData data) {
         groupId = data.member().getGroupId();
+        hasUniqueSequences = data.state().getFormatLevel() >= FormatLevels.UNIQUE_SEQUENCES;
         pools = data.state().getPools();
         index = data.state().getCommitIndex();
         recoveryTerm = data.state().getRecoveryTerm();
@@ -67,12 +71,21 @@ public final class LogProjection {
         return getLoggedSequence(storeId) < 0 ? movedStoresById.get(storeId) : null;
     }
 
+    /** Returns the sequence of the shard's last projected write that shares it with no write of any other history, or 0. */
+    public long getUniqueSequence(int shardId) {
+        return uniqueSequencesByShardId.getOrDefault(shardId, 0L);
+    }
+
     public void applyEntry(LogEntry entry) {
         byte[] payload = entry.payload();
         index++;
         if (ShardWrite.isWrite(payload)) {
-            ShardTransitions.applyWrite(
-                    requireNonNull(shardsById.get(ShardWrite.readShardId(payload))), payload, index);
+            ShardState shard = requireNonNull(shardsById.get(ShardWrite.readShardId(payload)));
+            ShardTransitions.applyWrite(shard, payload, index);
+            // A target that activates without the uncommitted writes after a handoff reuses their sequences.
+            if (hasUniqueSequences && shard.phase != ShardPhase.HANDED_OFF) {
+                uniqueSequencesByShardId.put(shard.getShardId(), shard.sequence);
+            }
             return;
         }
         ControlEntry control = ControlEntry.decodePayload(payload);

@@ -31,7 +31,7 @@ public final class ShardState {
     /** The size of the writes that have committed since this object was created. It is neither logged nor saved. */
     long committedBytes;
 
-    /** The clock sequence of the group's last restart, until the shard has skipped to it; otherwise 0. */
+    /** The clock sequence of the group's last restart or failover, until the shard has skipped to it; otherwise 0. */
     long restartSequence;
 
     /** The last term in which this member appended a restart skip. It is neither logged nor saved. */
