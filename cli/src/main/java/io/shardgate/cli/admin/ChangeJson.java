@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.cli.text.Output;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.core.row.Field;
 import io.shardgate.server.history.DecodedWrite;
 import java.util.Arrays;
@@ -34,6 +35,7 @@ final class ChangeJson {
         ObjectNode json = Output.createObject().set("key", formatBytes(change.key()));
         switch (change) {
             case KeyChange.Deletion _ -> json.put("type", "none");
+            case KeyChange.Deadline _ -> json.put("type", "deadline");
             case KeyChange.StringValue string -> json.put("type", "string").set("value", formatBytes(string.value()));
             case KeyChange.HashFields hash -> {
                 ArrayNode fields =
@@ -46,6 +48,9 @@ final class ChangeJson {
                                                 ? json.nullNode()
                                                 : formatBytes(field.value())));
             }
+        }
+        if (change.deadlineMillis() != KeyHead.NO_DEADLINE) {
+            json.put("deadlineMillis", change.deadlineMillis());
         }
         return json;
     }
