@@ -4,13 +4,21 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
 import io.shardgate.router.memory.Priority;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +61,48 @@ class CreditWaitStallTest {
             assertThat(Objects.requireNonNullElse(replies.readLine(), "-ERR closed"))
                     .startsWith(expectedPrefix);
             assertThat(fixture.answeredWriteCount).hasValue(isClosed ? 1 : 2);
+        }
+    }
+
+    /** The client's kernel holds the close behind the part of the pipeline that the router has no credit for. */
+    @ParameterizedTest
+    @CsvSource({"'', true", "'SESSION NEW REQID save-1 ', true", "'', false", "'SESSION NEW REQID save-1 ', false"})
+    void pipelineAboveTheFreeMemoryRunsUnlessItsClientHasClosed(String prefix, boolean isClosed) throws Exception {
+        var settings = new RespServerSettings(10, BUDGET_BYTES, Duration.ofMinutes(10));
+        try (ServerFixture fixture = new ServerFixture(settings, null, 500);
+                SocketChannel client = SocketChannel.open()) {
+            fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+            CreditPool pool = fixture.server.getPool();
+            CreditAccount holder = new ManualOwner(pool).account;
+            CreditAccount overdraftHolder = new ManualOwner(pool).account;
+            assertThat(holder.reserveBytes(BUDGET_BYTES / 4 * 3, Priority.REQUIRED))
+                    .isTrue();
+            assertThat(overdraftHolder.reserveBytes(BUDGET_BYTES / 4, Priority.REQUIRED))
+                    .isTrue();
+            client.setOption(StandardSocketOptions.SO_SNDBUF, 200 << 10);
+            client.connect(new InetSocketAddress(
+                    InetAddress.ofLiteral("127.0.0.1"),
+                    fixture.server.getAddress().port()));
+            client.configureBlocking(false);
+            String value = "x".repeat(30_000);
+            ByteBuffer pipeline = ISO_8859_1.encode(IntStream.range(0, 100)
+                    .mapToObj(index -> prefix + "SET save-" + index + " " + value + "\r\n")
+                    .collect(Collectors.joining()));
+            while (pool.getWaiterCount() == 0 || pipeline.position() < 8 * value.length()) {
+                client.write(pipeline);
+                Thread.sleep(1);
+            }
+            if (isClosed) {
+                client.socket().close();
+            }
+            Thread.sleep(1_000);
+
+            overdraftHolder.closeAccount();
+
+            while (pool.getGrantedBytes() > holder.getGrantedBytes() && fixture.answeredWriteCount.get() == 0) {
+                Thread.sleep(1);
+            }
+            assertThat(fixture.answeredWriteCount.get() == 0).isEqualTo(isClosed);
         }
     }
 }
