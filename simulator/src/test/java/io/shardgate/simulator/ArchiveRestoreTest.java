@@ -1,9 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.BackupMessage.DownloadReply;
-import io.shardgate.core.message.ControlMessage.Appoint;
-import io.shardgate.core.message.Message;
-import java.util.Map;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +8,9 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.DiscardNotice;
+import io.shardgate.core.message.BackupMessage.DownloadReply;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.RestoreSource;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.ConvergenceChecker;
@@ -26,6 +25,7 @@ import io.shardgate.simulator.runtime.SeededRandom;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -179,7 +179,9 @@ class ArchiveRestoreTest {
         target.cluster.getCoordinators().forEach(Host::startProcess);
 
         assertThat(target.cluster
-                        .runCommand(AdminCommand.RestoreCluster.createCommand(1, unfinished, List.of(0)), AdminResult.Failed.class)
+                        .runCommand(
+                                AdminCommand.RestoreCluster.createCommand(1, unfinished, List.of(0)),
+                                AdminResult.Failed.class)
                         .reason())
                 .contains("unfinished 'backup restore'");
         target.cluster.runCommand(

@@ -1,10 +1,8 @@
 package io.shardgate.simulator;
 
-import io.shardgate.coordinator.metadata.MetadataStore;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -12,10 +10,10 @@ import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
-import io.shardgate.simulator.runtime.Durations;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup has format level 2, which this release raises before it appoints a primary. */
 class FormatLevel2RestoreTest extends BackupFixture {
@@ -57,11 +55,13 @@ class FormatLevel2RestoreTest extends BackupFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void undeclaredRestoreReusesNoKeyVersion(boolean isRouterRestarted) {
-        String lostToken = fetchReply("SESSION", "NEW", "GET", KEY).getElement(0).getText();
+        String lostToken =
+                fetchReply("SESSION", "NEW", "GET", KEY).getElement(0).getText();
         long lostVersion = fetchVersion(KEY);
         stopServers();
         copyFilesBack(backup);
-        assertThat(StoredMetadata.decodeFormatLevel(backup.metadata().get(MetadataStore.FORMAT_KEY))).isEqualTo(2);
+        assertThat(StoredMetadata.decodeFormatLevel(backup.metadata().get(MetadataStore.FORMAT_KEY)))
+                .isEqualTo(2);
         if (isRouterRestarted) {
             router.killProcess();
             router.startProcess();

@@ -1,27 +1,26 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.cluster.RouterConnection;
-import io.shardgate.simulator.cluster.RouterHost;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.core.message.MoveMessage.ImportStatus;
-import io.shardgate.core.admin.AdminCommand.MoveShard;
-import io.shardgate.core.codec.FormatLevels;
-import org.junit.jupiter.params.ParameterizedClass;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.MoveShard;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -83,7 +82,8 @@ class FormerOwnerLogTest extends RecoveryFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void logContinuesACopyWhoseOwnLogIsUncertain(boolean isAllMetadataLost) {
-        String token = recoverFromOldDisk(() -> {}, isAllMetadataLost ? this::rebuildCoordinators : this::deleteAppointments);
+        String token =
+                recoverFromOldDisk(() -> {}, isAllMetadataLost ? this::rebuildCoordinators : this::deleteAppointments);
 
         assertThat(scenario.runCommand("GET", key)).hasToString(hasUniqueSequences ? "200" : "100");
         assertThat(readCounter(token).toString()).contains(hasUniqueSequences ? ", 200]" : "BADTOKEN");

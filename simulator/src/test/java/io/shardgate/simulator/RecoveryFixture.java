@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.cluster.ClusterSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -32,7 +32,9 @@ abstract class RecoveryFixture {
     }
 
     RecoveryFixture(int groupCount, int shardCount, int formatLevel) {
-        this(new Scenario(1, ClusterSettings.createDefault(groupCount, 2, shardCount),
+        this(new Scenario(
+                1,
+                ClusterSettings.createDefault(groupCount, 2, shardCount),
                 cluster -> cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(formatLevel))));
     }
 

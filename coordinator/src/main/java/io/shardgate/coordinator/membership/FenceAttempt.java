@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.membership;
 
-import io.shardgate.coordinator.state.SequenceSkipRule;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
@@ -11,7 +10,7 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.coordinator.state.SequenceSkipRule;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -170,7 +169,7 @@ final class FenceAttempt {
                 || !best.isVerified()
                 || !isIntactWithSpace(best)
                 || (!preference.preferredNodeId().isEmpty()
- && (!isPreferred(best) || SequenceSkipRule.isAwaitingLastPrimary(group, current)));
+                        && (!isPreferred(best) || SequenceSkipRule.isAwaitingLastPrimary(group, current)));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
             return;
         }

@@ -1,11 +1,11 @@
 package io.shardgate.coordinator.metadata;
 
-import java.util.Optional;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.ClusterIds;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -58,7 +58,8 @@ public final class MetadataImport {
         boolean hasUncreatedGroup = backup.groups().stream()
                 .anyMatch(group -> !group.isCreated()
                         && !backup.cluster().removedGroupIds().contains(group.groupId())
-                        && backup.restoredGroups().stream().anyMatch(restored -> restored.groupId() == group.groupId()));
+                        && backup.restoredGroups().stream()
+                                .anyMatch(restored -> restored.groupId() == group.groupId()));
         return Optional.ofNullable(backup.restore())
                 .filter(restore -> restore.clusterId() == backup.cluster().clusterId()
                         && (!restore.isDownloaded() || hasUncreatedGroup))

@@ -5,7 +5,6 @@ import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.PoolNotice;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.ClockSequences;

@@ -9,7 +9,8 @@ import java.util.Collection;
 public final class SequenceSkipRule {
     private SequenceSkipRule() {}
 
-    public static boolean isSkipRequired(Group group, FenceReply appointee, Collection<FenceReply> replies, int formatLevel) {
+    public static boolean isSkipRequired(
+            Group group, FenceReply appointee, Collection<FenceReply> replies, int formatLevel) {
         if (!group.isCreated()) {
             return false;
         } else if (mayLackCommits(group, replies)) {
@@ -23,7 +24,8 @@ public final class SequenceSkipRule {
     public static boolean isAwaitingLastPrimary(Group group, Collection<FenceReply> replies) {
         long incarnation = group.getRecord().appointeeIncarnation();
         return replies.stream().noneMatch(reply -> reply.incarnation() == incarnation)
-                && group.listNodes(Node::isActive).stream().anyMatch(node -> node.getHeartbeat().incarnation() == incarnation);
+                && group.listNodes(Node::isActive).stream()
+                        .anyMatch(node -> node.getHeartbeat().incarnation() == incarnation);
     }
 
     /** Restarted members cannot tell whether their disks are restored copies, so the term may lack writes that clients saw. */

@@ -1,7 +1,7 @@
 package io.shardgate.server.restore;
 
-import io.shardgate.coordinator.metadata.MetadataImport;
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.MetadataImport;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.codec.FormatLevels;

@@ -1,6 +1,5 @@
 package io.shardgate.storage.recovery;
 
-import io.shardgate.storage.state.GroupState;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RecoveryMessage;
@@ -15,6 +14,7 @@ import io.shardgate.storage.repair.StoreFetcher;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.CopyRateController;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;

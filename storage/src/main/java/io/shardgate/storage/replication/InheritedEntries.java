@@ -28,6 +28,8 @@ final class InheritedEntries {
     }
 
     private static boolean mayChangeShards(ControlEntry control) {
-        return !(control instanceof ControlEntry.TermBegin || control instanceof ControlEntry.CommitSetChange || control instanceof ControlEntry.NoOperation);
+        return !(control instanceof ControlEntry.TermBegin
+                || control instanceof ControlEntry.CommitSetChange
+                || control instanceof ControlEntry.NoOperation);
     }
 }

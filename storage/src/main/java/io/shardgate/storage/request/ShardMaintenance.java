@@ -1,6 +1,5 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.storage.replication.RestartSkips;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.migration.Format1Conversion.Cursor;
@@ -9,6 +8,7 @@ import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.storage.shard.CacheMissException;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;

@@ -1,8 +1,8 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.core.codec.FormatLevels;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.PoolCatalog;
