@@ -10,7 +10,7 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.coordinator.state.SequenceSkipRule;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -168,7 +168,8 @@ final class FenceAttempt {
         boolean couldImprove = isAvoided(best)
                 || !best.isVerified()
                 || !isIntactWithSpace(best)
-                || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
+                || (!preference.preferredNodeId().isEmpty()
+                        && (!isPreferred(best) || SequenceSkipRule.isAwaitingLastPrimary(group, current)));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
             return;
         }
@@ -214,7 +215,7 @@ final class FenceAttempt {
                 state.getPoolCatalog().withoutProposal(),
                 excludedNodeId,
                 context.writer.getFormatLevel(),
-                forced == null ? computeRestartSequence() : 0,
+                computeRestartSequence(appointee),
                 state.restore.listRestoredShards(group));
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
@@ -233,11 +234,8 @@ final class FenceAttempt {
                 syncFollowerId);
     }
 
-    /** Restarted members cannot tell whether their disks are restored copies, so the term may lack writes that clients saw. */
-    private long computeRestartSequence() {
-        boolean mayLackWrites = group.listNodes(Node::isVerified).isEmpty()
-                || replies.values().stream().filter(FenceReply::isVerified).count() < 2;
-        return mayLackWrites && group.isCreated() && context.writer.getFormatLevel() >= FormatLevels.RESTART_SKIPS
+    private long computeRestartSequence(FenceReply appointee) {
+        return SequenceSkipRule.isSkipRequired(group, appointee, replies.values(), context.writer.getFormatLevel())
                 ? ClockSequences.computeClockSequence(context.getWallClockMillis())
                 : 0;
     }

@@ -1,6 +1,7 @@
 package io.shardgate.server.restore;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.MetadataImport;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.codec.FormatLevels;
@@ -35,6 +36,7 @@ public final class BackupCompleteness {
                 .map(BackupManifest.StorageCopy::member)
                 .toList();
         List<String> problems = new ArrayList<>();
+        MetadataImport.findUnfinishedRestore(metadata).ifPresent(problems::add);
         Set<String> nodeIds = new HashSet<>();
         for (MemberIdentity member : members) {
             if (!nodeIds.add(member.nodeId())) {
