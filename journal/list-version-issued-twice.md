@@ -12,8 +12,10 @@ Preferring a member's list in the merge failed: members can have stored either l
 Restored metadata with a higher version wins the merge too, because it looks like a change that the members have yet to receive. But a primary lists a process before it verifies
 its disk. If the serving primary still had the refused disk's own entry, no other disk has replaced it, and it joins as a blank one too.
 
-**Remainder.** Only the coordinator that received that list knows this. After a further election, the member is rebuilt on a new directory.
+**Second fix.** Only the coordinator that had received that list knew this, so a further election brought the refusal back. Safety never needed the
+refusal, because an unlisted disk is blank. Both cases are therefore replaced by one: any unlisted disk joins as a blank one beside two intact members.
+Joining unconditionally would overwrite a disk that holds the only correct store of a disputed shard, so the disk must also be one that `status` would advise emptying.
 
 **Cost.** None.
 
-**Test.** `LostDiskTest.diskThatOldMetadataHasUnlistedJoinsAgain`, and the test after it. `diskThatOldMetadataHasUnlistedJoinsAfterAFurtherElection` is expected to fail, and passes without that election.
+**Test.** `LostDiskTest.diskThatOldMetadataHasUnlistedJoinsAgain`, and the two tests after it.

@@ -274,10 +274,12 @@ final class ElectedCoordinator {
 
     private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
         context.metrics.heartbeats.accept(1);
+        admission.repairGroup(heartbeat);
         Node node = admission.dismissIfSuperseded(sender, heartbeat) ? null : registry.registerNode(sender, heartbeat);
         if (node == null) {
             return;
         }
+        admission.repairCluster(node);
         Group group = admission.admitNode(node);
         boolean needsShardReports = false;
         if (group != null) {

@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -80,7 +81,7 @@ class FormatLevel2RestoreTest extends BackupFixture {
     void poolWaitsForTheUpgradeAfterARestoreThatKeptTheLevel() {
         stopServers();
         editMetadata(stored -> List.of(
-                stored.groups().getFirst().withRecovering(true),
+                stored.groups().getFirst().withPhase(new GroupPhase.Recovering(true)),
                 new StoredMetadata.ShardRecord(new ShardRoute(0, 1_800_000_000, 0))));
         startServers();
         List<AdminResult> results = new ArrayList<>();

@@ -265,23 +265,26 @@ class IdentityTest {
     }
 
     @Test
-    void replacedDiskIsRefusedAndMayBeErasedOnlyWhileItsGroupIsLive() {
+    void replacedDiskJoinsAsABlankOneOnlyBesideTwoIntactMembers() {
         DiskImage replacedImage = asyncFollower.getImage();
         startOnImage(asyncFollower, new DiskImage());
         scenario.runUntil(asyncFollower::isVerified);
-        DiskImage currentImage = asyncFollower.getImage();
+        scenario.submitDeposit();
+        primary.killProcess();
         startOnImage(asyncFollower, replacedImage);
         scenario.runForMillis(1_000);
         assertThat(asyncFollower.getStatus().hasJoined()).isFalse();
-        assertThat(scenario.fetchGroup(0).problem()).contains("was replaced by", "empty the directory");
-
-        primary.killProcess();
-        scenario.runForMillis(1_000);
         assertThat(scenario.fetchGroup(0).problem())
-                .contains("keep the directory")
+                .contains("was replaced by", "keep the directory")
                 .doesNotContain("empty");
 
-        startOnImage(asyncFollower, currentImage);
+        Fault copyLoss = scenario.network.dropMessages(
+                hasType(Append.class).or(hasType(FollowReply.class)).and(hasReceiver(asyncFollower)));
+        primary.startProcess();
+        scenario.runUntil(() -> asyncFollower.getStatus().hasJoined());
+
+        assertThat(asyncFollower.getStatus().isBlank()).isTrue();
+        copyLoss.endFault();
         scenario.checkRecovery();
     }
 
@@ -319,6 +322,7 @@ class IdentityTest {
         StorageHost successor = scenario.startDuplicate(asyncFollower, new DiskImage(), true);
         scenario.runUntil(successor::isVerified);
         successor.killProcess();
+        syncFollower.killProcess();
         asyncFollower.startProcess();
         scenario.runUntilSent(hasType(JoinRefusal.class));
         successor.startProcess();

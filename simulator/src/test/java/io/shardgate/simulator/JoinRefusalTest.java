@@ -42,6 +42,7 @@ class JoinRefusalTest {
     @Test
     void deposedCoordinatorRefusesNoDisk() {
         StorageHost member = scenario.getAsyncFollower(0);
+        StorageHost otherFollower = scenario.getSyncFollower(0);
         DiskImage formerImage = member.getImage();
         List<Envelope> grants = scenario.recordMessages(Scenario.hasType(JoinGrant.class));
         member.replaceImage(new DiskImage());
@@ -55,6 +56,8 @@ class JoinRefusalTest {
         deposed.setPaused(false);
         List<Envelope> refusals = scenario.recordMessages(Scenario.hasType(JoinRefusal.class));
 
+        // Beside two intact members, the former disk would join as a blank one.
+        otherFollower.killProcess();
         member.replaceImage(formerImage);
         member.startProcess();
         scenario.runForMillis(10_000);

@@ -23,7 +23,6 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -292,7 +291,6 @@ class LostDiskTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("was replaced by diskId")
     void diskThatOldMetadataHasUnlistedJoinsAfterAFurtherElection() {
         unlistDiskByTwoRollbacks(3);
         restartCoordinators(scenario.cluster.getMetadata().copyContents());

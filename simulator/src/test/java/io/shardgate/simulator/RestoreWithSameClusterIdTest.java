@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.coordinator.metadata.AppointmentsRecord.TermRange;
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
@@ -60,7 +61,7 @@ class RestoreWithSameClusterIdTest extends AbandonedHistoryFixture {
         cluster.runCommand(new AdminCommand.DrainGroup(3), AdminResult.Done.class);
         runForSeconds(3);
         copyFilesBackExcept(backup, List.of());
-        editMetadata(stored -> List.of(stored.groups().getFirst().withRecovering(true)));
+        editMetadata(stored -> List.of(stored.groups().getFirst().withPhase(new GroupPhase.Recovering(true))));
         cluster.getCoordinators().forEach(Host::startProcess);
         laterHosts.forEach(Host::startProcess);
         runForSeconds(3);

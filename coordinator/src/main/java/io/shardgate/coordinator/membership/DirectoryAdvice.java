@@ -14,6 +14,7 @@ import io.shardgate.core.topology.StoreHealth.DamagedStore;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether files are redundant. All advice to erase files, and all grants to delete them, follow from it. */
 public final class DirectoryAdvice {
@@ -23,6 +24,17 @@ public final class DirectoryAdvice {
 
     /** Advises erasing the node's directory only if each of its shards is intact on two members of a live group. */
     public static String createAdvice(ClusterState state, Node node) {
+        return Objects.requireNonNullElse(
+                findAdviceToKeep(state, node),
+                "live groups own every shard in it, so empty the directory to use the node again"
+                        + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files"));
+    }
+
+    static boolean isRedundant(ClusterState state, Node node) {
+        return findAdviceToKeep(state, node) == null;
+    }
+
+    private static @Nullable String findAdviceToKeep(ClusterState state, Node node) {
         List<Integer> storedShardIds = node.getStoredShardIds();
         if (storedShardIds == null || node.getHeartbeat().clusterId() != state.getClusterId()) {
             return "keep the directory, because no live group is known to own its shards";
@@ -46,8 +58,7 @@ public final class DirectoryAdvice {
         } else if (unownedShardIds.isEmpty() && hasDisputedShard(state, shardIds)) {
             return "it can hold the only correct store of a shard whose replicas differ, so archive the directory and start the node with a new one";
         } else if (unownedShardIds.isEmpty()) {
-            return "live groups own every shard in it, so empty the directory to use the node again"
-                    + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files");
+            return null;
         }
         return "keep the directory, because no live group is known to own " + unownedShardIds.size()
                 + " of its shards, including "

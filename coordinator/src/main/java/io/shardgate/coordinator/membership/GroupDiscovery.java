@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -57,21 +58,7 @@ final class GroupDiscovery {
         if (!state.getRecord().hasPlacedShards()) {
             state.saveCluster(state.getRecord().withPlacement(List.of()));
         }
-        state.addGroup(
-                GroupRecord.createInitial(groupId, membership).withCreated(true).withRebuilding(true));
-    }
-
-    /** Returns why the metadata does not have the group of {@code heartbeat}. */
-    String describeAbsence(Heartbeat heartbeat) {
-        Membership membership = heartbeat.membership();
-        if (state.isRemoved(heartbeat.groupId())) {
-            return "but is not a member of that group, which was removed";
-        }
-        return membership != null
-                        && state.listOverlappingGroups(heartbeat.groupId(), membership)
-                                .isEmpty()
-                ? "but no known group has given a shard to that one, as if it was added after a restored backup"
-                : "but another group has that number or one of its node IDs";
+        state.addGroup(GroupRecord.createInitial(groupId, membership).withPhase(new GroupPhase.Rebuilding()));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -64,7 +65,7 @@ final class GroupRebuilder {
     void finishRebuild(String reason) {
         Membership rebuilt = group.getMembership().withVersion(getRebuiltVersion());
         LOGGER.warn("groupId={}: rebuilt {}: {}", group.id, rebuilt, reason);
-        group.updateRecord(stored -> stored.withMembership(rebuilt).withRebuilding(false));
+        group.updateRecord(stored -> stored.withMembership(rebuilt).withPhase(new GroupPhase.Established()));
     }
 
     /**

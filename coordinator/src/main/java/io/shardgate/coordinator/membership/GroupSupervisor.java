@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.FailureDetector.Failure;
 import io.shardgate.coordinator.membership.FenceAttempt.Preference;
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.recovery.GroupRecovery;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.AppointmentRule;
@@ -86,15 +87,9 @@ public final class GroupSupervisor {
         if (group.isRebuilding()) {
             rebuilder.learnList(reported, heartbeat.minListVersion());
         } else {
-            memberList.recordPrimaryList(heartbeat);
             memberList.mergeList(reported, heartbeat.minListVersion());
         }
         learnTerm(heartbeat.nodeId(), heartbeat.term());
-    }
-
-    /** See {@link MemberListManager#wasUnlistedByOldMetadata}. */
-    boolean wasUnlistedByOldMetadata(Member member) {
-        return memberList.wasUnlistedByOldMetadata(member);
     }
 
     private void learnTerm(String nodeId, long term) {
@@ -149,8 +144,13 @@ public final class GroupSupervisor {
         node.lag.recordHeartbeat(node.getHeartbeat(), commits, context.getMillis());
         if (group.isServing()) {
             backoffMillis = 0;
-            if (group.isRecovering() || (!group.isCreated() && group.isHealthy())) {
-                group.updateRecord(stored -> stored.withRecovering(false).withCreated(true));
+            boolean hasPhaseEnded = switch (group.getPhase()) {
+                case GroupPhase.Creating _ -> group.isHealthy();
+                case GroupPhase.Recovering _ -> true;
+                case GroupPhase.Established _, GroupPhase.Rebuilding _ -> false;
+            };
+            if (hasPhaseEnded) {
+                group.enterPhase(new GroupPhase.Established());
             }
         }
         evaluateGroup();
@@ -216,7 +216,7 @@ public final class GroupSupervisor {
         if (group.isRebuilding()) {
             rebuilder.finishRebuild("forced recovery");
         }
-        group.updateRecord(stored -> stored.withRecovering(true));
+        group.enterPhase(new GroupPhase.Recovering(group.isCreated()));
         allocateTerm("forced recovery", createPlannedPreference());
     }
 

@@ -12,9 +12,7 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +24,6 @@ final class MemberListManager {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Group group;
-    /** The last entries of a serving primary's list that named another disk than the metadata. */
-    private final Map<Integer, Member> conflictsByPosition = new HashMap<>();
 
     MemberListManager(CoordinatorContext context, ClusterState state, Group group) {
         this.context = context;
@@ -91,22 +87,6 @@ final class MemberListManager {
                 Math.max(newer.version() + 1, minListVersion), List.copyOf(members), own.groupIdentity());
         LOGGER.warn("groupId={}: the metadata was behind a member; restored {}", group.id, merged);
         state.setMembership(group, merged);
-    }
-
-    void recordPrimaryList(Heartbeat heartbeat) {
-        Membership reported = heartbeat.membership();
-        if (reported != null && heartbeat.isServing() && heartbeat.term() >= group.getAllocatedTerm()) {
-            for (Member member : reported.members()) {
-                if (!group.getMembership().hasDisk(member.nodeId(), member.diskId())) {
-                    conflictsByPosition.put(reported.findPosition(member.nodeId()), member);
-                }
-            }
-        }
-    }
-
-    /** A primary lists a process before it verifies its disk, so no disk has replaced one whose own entry the primary still had. */
-    boolean wasUnlistedByOldMetadata(Member member) {
-        return conflictsByPosition.containsValue(member);
     }
 
     void sendList(Consumer<Message> receiver) {

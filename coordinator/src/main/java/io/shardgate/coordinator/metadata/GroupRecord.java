@@ -13,12 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param allocatedTerm the highest term that was allocated or that a member has reported
  * @param route the newest roles that a member has reported
- * @param isCreated all three members have been seen verified at once
- * @param isRecovering an operator has accepted data loss, and no primary has served since
+ * @param isCreated encodes the {@link GroupPhase}, together with {@code isRecovering} and {@code isRebuilding}
  * @param lastRequestId written only by format 1, whose values are all kept. {@link RequestLog} has replaced it
  * @param appointedTerm the last term for which an appointment may have been sent, or 0 if that is unknown. It is never
  *     taken from a member, because the members that answer may all have missed a later appointment
- * @param isRebuilding the metadata had lost the group, and its members have not confirmed {@code membership} yet
  * @param commitFloor a recent entry that has committed. Only a forced recovery appoints a log that ends before it
  * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
@@ -155,18 +153,27 @@ public record GroupRecord(
                 completeLogs);
     }
 
-    public GroupRecord withCreated(boolean isNowCreated) {
+    public GroupPhase getPhase() {
+        if (isRebuilding) {
+            return new GroupPhase.Rebuilding();
+        } else if (isRecovering) {
+            return new GroupPhase.Recovering(isCreated);
+        }
+        return isCreated ? new GroupPhase.Established() : new GroupPhase.Creating();
+    }
+
+    public GroupRecord withPhase(GroupPhase phase) {
         return new GroupRecord(
                 groupId,
                 membership,
                 allocatedTerm,
                 route,
-                isNowCreated,
+                phase.isCreated(),
                 isDraining,
-                isRecovering,
+                phase instanceof GroupPhase.Recovering,
                 lastRequestId,
                 appointedTerm,
-                isRebuilding,
+                phase instanceof GroupPhase.Rebuilding,
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
@@ -185,27 +192,6 @@ public record GroupRecord(
                 isCreated,
                 isNowDraining,
                 isRecovering,
-                lastRequestId,
-                appointedTerm,
-                isRebuilding,
-                commitFloor,
-                appointeeIncarnation,
-                excludesBlankFollowers,
-                initialExclusion,
-                downtime,
-                confirmation,
-                completeLogs);
-    }
-
-    public GroupRecord withRecovering(boolean isNowRecovering) {
-        return new GroupRecord(
-                groupId,
-                membership,
-                allocatedTerm,
-                route,
-                isCreated,
-                isDraining,
-                isNowRecovering,
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
@@ -276,27 +262,6 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 isSupported,
-                initialExclusion,
-                downtime,
-                confirmation,
-                completeLogs);
-    }
-
-    public GroupRecord withRebuilding(boolean isNowRebuilding) {
-        return new GroupRecord(
-                groupId,
-                membership,
-                allocatedTerm,
-                route,
-                isCreated,
-                isDraining,
-                isRecovering,
-                lastRequestId,
-                appointedTerm,
-                isNowRebuilding,
-                commitFloor,
-                appointeeIncarnation,
-                excludesBlankFollowers,
                 initialExclusion,
                 downtime,
                 confirmation,

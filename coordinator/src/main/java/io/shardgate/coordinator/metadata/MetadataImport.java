@@ -77,7 +77,8 @@ public final class MetadataImport {
     private static GroupRecord startRecovery(GroupRecord group) {
         return group.allocatedTerm() == 0
                 ? group
-                : group.withRebuilding(false).withRecovering(true).withAllocatedTerm(group.allocatedTerm() + 1);
+                : group.withPhase(new GroupPhase.Recovering(group.isCreated()))
+                        .withAllocatedTerm(group.allocatedTerm() + 1);
     }
 
     /** Omits the entries that describe the original's coordinators and their requests. */

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -8,6 +9,7 @@ import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /** Outside a forced recovery, only a member with every committed entry is eligible. The replies are those of listed incarnations. */
 public final class AppointmentRule {
@@ -27,17 +29,15 @@ public final class AppointmentRule {
     }
 
     private static List<Vote> filterEligible(List<Vote> votes, Group group) {
-        if (group.isRecovering()) {
+        Predicate<Vote> rule = switch (group.getPhase()) {
+            case GroupPhase.Creating _, GroupPhase.Established _ ->
+                vote -> isEligible(vote, votes, group.getRecord()) || isEligibleDuringUpgrade(vote, votes, group);
             // A forced recovery still fences two members, since a primary cannot commit without a follower.
-            return votes.stream()
-                    .filter(vote -> votes.size() >= 2
-                            && votes.stream().map(Vote::getLogEnd).allMatch(vote::reachesPosition))
-                    .toList();
-        }
-        return votes.stream()
-                .filter(vote ->
-                        isEligible(vote, votes, group.getRecord()) || isEligibleDuringUpgrade(vote, votes, group))
-                .toList();
+            case GroupPhase.Recovering _ ->
+                vote -> votes.size() >= 2 && votes.stream().map(Vote::getLogEnd).allMatch(vote::reachesPosition);
+            case GroupPhase.Rebuilding _ -> _ -> false;
+        };
+        return votes.stream().filter(rule).toList();
     }
 
     static boolean isEligible(Vote candidate, List<Vote> replies, GroupRecord group) {
@@ -79,7 +79,7 @@ public final class AppointmentRule {
 
     /** Returns whether the running members would suffice if no disk was restored, and nothing shows that they lack an entry. */
     public static boolean canResume(Group group) {
-        Stream<Vote> predicted = group.confirmation.isPending() && !group.isRebuilding()
+        Stream<Vote> predicted = group.confirmation.isPending()
                 ? group.confirmation.listReportsOfListedDisks().stream().map(report -> Vote.predictVote(report, group))
                 : predictVotes(group).stream();
         List<Vote> votes = predicted.map(Vote::assumeCurrentDisk).toList();
@@ -87,7 +87,7 @@ public final class AppointmentRule {
     }
 
     private static List<Vote> predictVotes(Group group) {
-        return group.listNodes(node -> node.isActive() && !group.isRebuilding()).stream()
+        return group.listNodes(Node::isActive).stream()
                 .map(node -> Vote.predictVote(node.getHeartbeat(), group))
                 .toList();
     }

@@ -2,6 +2,7 @@ package io.shardgate.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.Downtime;
 import io.shardgate.coordinator.metadata.MetadataWriter;
@@ -90,6 +91,10 @@ public final class Group {
                     "groupId=" + id + " cannot go from allocatedTerm=" + stored.allocatedTerm() + " to allocatedTerm="
                             + changed.allocatedTerm() + " with appointedTerm=" + changed.appointedTerm());
         }
+        if (!changed.getPhase().canFollow(getPhase())) {
+            throw new IllegalStateException(
+                    "groupId=" + id + " cannot go from phase=" + getPhase() + " to phase=" + changed.getPhase());
+        }
         if (!changed.equals(stored)) {
             stored = changed;
             writer.putEntry(changed);
@@ -149,8 +154,16 @@ public final class Group {
         return stored.route();
     }
 
+    public GroupPhase getPhase() {
+        return stored.getPhase();
+    }
+
+    public void enterPhase(GroupPhase phase) {
+        updateRecord(current -> current.withPhase(phase));
+    }
+
     public boolean isCreated() {
-        return stored.isCreated();
+        return getPhase().isCreated();
     }
 
     public boolean isDraining() {
@@ -158,7 +171,7 @@ public final class Group {
     }
 
     public boolean isRecovering() {
-        return stored.isRecovering();
+        return getPhase() instanceof GroupPhase.Recovering;
     }
 
     long getAppointedTerm() {
@@ -166,7 +179,7 @@ public final class Group {
     }
 
     public boolean isRebuilding() {
-        return stored.isRebuilding();
+        return getPhase() instanceof GroupPhase.Rebuilding;
     }
 
     public @Nullable Downtime getDowntime() {
