@@ -43,33 +43,8 @@ public final class MaintenanceCommands {
 
     AdminResult switchPrimary(long requestId, SwitchPrimary command) throws AdminCommandException {
         Group group = state.requireGroup(command.groupId());
-        GroupSupervisor supervisor = supervisors.getSupervisor(group);
-        String nodeId = command.nodeId();
-        if (!nodeId.isEmpty() && !group.getMembership().hasMember(nodeId)) {
-            throw new AdminCommandException("nodeId=" + nodeId + " is not a member of groupId=" + group.id
-                    + ", whose members are " + group.listMemberIds());
-        } else if (!group.isServing() || supervisor.isSwitching()) {
-            return new Pending("groupId=" + group.id + " is changing its primary, or has none");
-        } else if (nodeId.equals(group.getPrimaryId())) {
-            return describePrimary(group);
-        } else if (state.requestLog.findOperation(requestId) instanceof Switchover started) {
-            String outcome = group.getPrimaryId() + " is the primary of groupId=" + group.id;
-            if (nodeId.isEmpty() && !group.getPrimaryId().equals(started.formerPrimaryId())) {
-                return describePrimary(group);
-            } else if (group.getAllocatedTerm() != started.formerTerm()) {
-                throw new AdminCommandException("another appointment has superseded the switchover; " + outcome);
-            } else if (!state.requestLog.wasStartedBeforeElection(requestId)) {
-                throw new AdminCommandException("the follower did not catch up in time; " + outcome);
-            }
-        }
-        List<String> successorIds = supervisor.listSuccessorIds();
-        if (nodeId.isEmpty() ? successorIds.isEmpty() : !successorIds.contains(nodeId)) {
-            throw new AdminCommandException("the new primary must be a running, verified follower that is not shutting "
-                    + "down; groupId=" + group.id + " has " + successorIds);
-        }
-        state.requestLog.startOperation(requestId, new Switchover(group.getAllocatedTerm(), group.getPrimaryId()));
-        supervisor.startSwitchover(requestId, nodeId.isEmpty() ? successorIds.getFirst() : nodeId);
-        return new Pending("the follower is catching up");
+        return new SwitchoverGoal(state.requestLog, group, supervisors.getSupervisor(group), requestId, command.nodeId())
+                .pursueGoal();
     }
 
     /** Resumes every group that it can, and then fails if another one cannot serve. */

@@ -80,7 +80,6 @@ public final class RequestLog {
 
     private final MetadataWriter writer;
     private final SequencedMap<Long, RequestRecord> recordsByRequestId = new LinkedHashMap<>();
-    private final long sequenceAtElection;
     private long lastSequence;
 
     public RequestLog(MetadataWriter writer, List<RequestRecord> storedRecords) {
@@ -91,7 +90,6 @@ public final class RequestLog {
                     recordsByRequestId.put(stored.requestId(), stored);
                     lastSequence = stored.sequence();
                 });
-        sequenceAtElection = lastSequence;
     }
 
     public @Nullable AdminResult findResult(long requestId) {
@@ -117,11 +115,6 @@ public final class RequestLog {
                         .values()
                         .stream()
                         .anyMatch(recordCount -> recordCount >= MAX_RECORD_COUNT);
-    }
-
-    public boolean wasStartedBeforeElection(long requestId) {
-        RequestRecord stored = recordsByRequestId.get(requestId);
-        return stored != null && stored.sequence() <= sequenceAtElection;
     }
 
     /** Returns the recent operations of {@code type}, newest first. */

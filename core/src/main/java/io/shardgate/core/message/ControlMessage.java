@@ -274,7 +274,10 @@ public sealed interface ControlMessage extends Message {
 
     /** Asks the primary to hold writes, for at most 250 ms, and to answer when {@code nodeId} has its whole log. */
     @Tag(80)
-    record PrepareSwitchover(@Tag(1) long term, @Tag(2) String nodeId) implements ControlMessage {}
+    record PrepareSwitchover(@Tag(1) long term, @Tag(2) String nodeId) implements ControlMessage {
+        /** How long the primary holds writes while the follower catches up. */
+        public static final long HOLD_MILLIS = 250;
+    }
 
     @Tag(81)
     record SwitchoverReady(

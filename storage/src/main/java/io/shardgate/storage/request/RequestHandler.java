@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
@@ -41,7 +42,7 @@ public final class RequestHandler {
     /** Below this utilization, commits are not slow because of their size. */
     private static final double MIN_PACING_UTILIZATION = 0.25;
 
-    private static final long SWITCHOVER_HOLD_NANOS = 250 * MILLISECOND;
+    private static final long SWITCHOVER_HOLD_NANOS = PrepareSwitchover.HOLD_MILLIS * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
     private record Serving(Primary primary, WriteExecutor writes, ShardAccess access) {}
