@@ -37,6 +37,17 @@ No format level is needed.
 - That release reports no witness ID, so it never counts for the quorum.
 - Its election empties the parent node's data, which holds the epoch. It also drops the confirmation from a group's record.
 
+## An external ZooKeeper
+
+Its servers answer no probes, so at first each election started an epoch, and the outage remained.
+
+| Evidence | Result |
+|---|---|
+| The candidate's session has survived | Unsound: a restored snapshot contains the sessions |
+| The last write and the fence have one ZooKeeper epoch in their transaction IDs | Unsound: a standalone server keeps its epoch through a restart |
+| The metadata has changed during the candidate's connection | Unsound: another election's fence changes it without checking the epoch |
+| The last write lists the candidate's election node, which it created during its present connection | Chosen. A waiting candidate creates a new node after each disconnection |
+
 ## Result
 
 A local cluster ran on four busy cores. A link fault held a rebuild, and the other follower and the elected coordinator got SIGKILL. A command then cleared the fault, and its start-up is included.
@@ -50,7 +61,7 @@ In a rolling upgrade from 0.2.0, both elections of an upgraded coordinator besid
 
 ## Limits
 
-- With an external ZooKeeper, or after the restart of two coordinators, each group needs two reports again.
+- After an external ZooKeeper has changed its leader, or after the restart of two coordinators, each group needs two reports again.
 - So does an election within about 0.6 s of a coordinator's start, which is two probe intervals and one poll of the writer.
 - Two running processes in one position of the ensemble defeat the argument, as they defeat ZooKeeper.
 

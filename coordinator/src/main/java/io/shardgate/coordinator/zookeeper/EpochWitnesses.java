@@ -16,15 +16,13 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An election keeps the stored {@link MetadataEpoch} only on answers that follow its read. An external ZooKeeper has no witnesses. */
+/** An election keeps the stored {@link MetadataEpoch} only on answers that follow its read. */
 final class EpochWitnesses {
     private static final Logger LOGGER = LoggerFactory.getLogger(EpochWitnesses.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Bounds the delay of an election. A later answer costs only the epoch. */
     private static final long QUERY_TIMEOUT_NANOS = SECONDS.toNanos(1);
-
-    static final EpochWitnesses NONE = new EpochWitnesses(Map::of, (_, callback) -> callback.accept(0));
 
     private final Supplier<Map<String, Long>> recentIdsByAddress;
     private final BiConsumer<String, LongConsumer> queryStarter;

@@ -55,6 +55,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private @Nullable EnsembleSupervisor supervisor;
     private @Nullable MemberReplacer replacer;
 
+    // Only the worker uses these two. The witness watches only an external ensemble.
+    private final ConnectionWitness connectionWitness = new ConnectionWitness();
+    private Set<String> candidateNames = Set.of();
+
     private volatile @Nullable Thread worker;
     private volatile int sessionTimeoutMillis;
     private volatile boolean isConnected;
@@ -245,6 +249,9 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
             formatEntry.start();
             while (!isClosed) {
+                if (supervisor == null) {
+                    connectionWitness.watchConnection(client.getZookeeperClient().getZooKeeper());
+                }
                 try (LeaderLatch latch = new LeaderLatch(client, ELECTION_PATH, listener.getCandidateId())) {
                     latch.start();
                     serveElections(client, latch, listener);
@@ -255,11 +262,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
     }
 
-    /** Reports the candidates if their nodes differ from {@code reportedNames}, and returns the current names. */
-    private Set<String> reportCandidates(ZooKeeper handle, Set<String> reportedNames, Listener listener)
+    /** Reports the candidates if their nodes differ from {@link #candidateNames}. */
+    private void reportCandidates(ZooKeeper handle, Listener listener)
             throws KeeperException, InterruptedException {
         Set<String> names = Set.copyOf(handle.getChildren(ELECTION_PATH, false));
-        if (!names.equals(reportedNames) && !names.isEmpty()) {
+        if (!names.equals(candidateNames) && !names.isEmpty()) {
             List<String> candidateIds =
                     handle
                             .multi(names.stream()
@@ -272,13 +279,16 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                             .toList();
             postTask(() -> listener.handleCandidates(candidateIds));
         }
-        return names;
+        candidateNames = names;
     }
 
-    /** Returns false if the latch stays without an election node, because Curator does not repeat a failed creation. */
+    /** Returns false if the latch stays without an election node, because Curator does not repeat a failed creation, or if that node is no witness. */
     private boolean awaitLeadership(CuratorFramework client, LeaderLatch latch) throws Exception {
         int missingCount = 0;
         while (!latch.await(1, TimeUnit.SECONDS)) {
+            if (isConnected && connectionWitness.hasDisconnected()) {
+                return false;
+            }
             String path = latch.getOurPath();
             boolean isMissing =
                     isConnected && (path == null || client.checkExists().forPath(path) == null);
@@ -322,7 +332,9 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         sessionTimeoutMillis = handle.getSessionTimeout();
         FencedSession session = new FencedSession(handle, ZooKeeperClients.getAcl(settings), electionPath);
         Map<String, byte[]> contents = session.readAll();
-        EpochWitnesses witnesses = supervisor == null ? EpochWitnesses.NONE : supervisor.createEpochWitnesses();
+        candidateNames = Set.of();
+        reportCandidates(handle, listener);
+        EpochWitnesses witnesses = supervisor == null ? connectionWitness.createEpochWitnesses(handle, electionPath, () -> candidateNames) : supervisor.createEpochWitnesses();
         long epochId =
                 witnesses.selectEpochId(session.getStoredEpoch(), ensemble == null ? 1 : ensemble.getQuorumSize());
         session.writeEpoch(witnesses.describeEpoch(epochId));
@@ -336,7 +348,6 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             session.writeEntries(Map.of(), List.of(MemberReplacer.ENTRY_KEY));
         }
         isResigning = false;
-        Set<String> candidateNames = reportCandidates(handle, Set.of(), listener);
         BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
@@ -349,8 +360,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                     session.writeEntries(write.updates(), write.deletedKeys());
                     postTask(write.onDurable());
                 }
+                reportCandidates(handle, listener);
                 session.writeEpoch(witnesses.describeEpoch(epochId));
-                candidateNames = reportCandidates(handle, candidateNames, listener);
                 if (isResigning
                         || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {
                     return;

@@ -45,6 +45,16 @@ abstract class EnsembleTestBase {
                 .toList();
     }
 
+    String startExternalEnsemble() throws Exception {
+        TestCandidate host = startMember(0, 1, null, null);
+        awaitElected(1);
+        try (CuratorFramework client = ZooKeeperClients.createClient(host.settings)) {
+            client.start();
+            client.create().forPath("/tenant");
+        }
+        return HOST + ":" + (basePort + 2) + "/tenant";
+    }
+
     /** Starts a member with an empty data directory. */
     TestCandidate startMember(int index, int memberCount, String secret, TlsKeys tls) {
         return startCandidate(createSettings(index, memberCount, null, secret, tls));

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import java.util.Set;
 import static io.shardgate.coordinator.zookeeper.FencedSession.METADATA_PATH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -75,7 +76,72 @@ class MetadataEpochTest extends EnsembleTestBase {
         currentIds.put("second", 4L);
 
         assertThat(witnesses.selectEpochId(stored, 2)).isNotEqualTo(7);
-        assertThat(EpochWitnesses.NONE.selectEpochId(stored, 1)).isNotEqualTo(7);
+    }
+
+    @Test
+    void connectedCandidateContinuesTheEpochOfAnExternalZooKeeperAndALaterOneDoesNot() throws Exception {
+        String connectString = startExternalEnsemble();
+        // A stall of this JVM ends the connection, and with it the epoch.
+        createAwait().pollInSameThread().untilAsserted(() -> assertOnlyConnectedCandidateContinuesEpoch(connectString));
+    }
+
+    @Test
+    void reconnectedSessionIsNoWitness() throws Exception {
+        try (CuratorFramework client = ZooKeeperClients.createClient(createSettings(1, 3, startExternalEnsemble(), null, null))) {
+            client.start();
+            MetadataEpoch stored = new MetadataEpoch(7, List.of(ConnectionWitness.computeWitnessId("candidate")));
+            ConnectionWitness witness = new ConnectionWitness();
+            Callable<Long> election = () -> witness.createEpochWitnesses(client.getZookeeperClient().getZooKeeper(), "/candidate", () -> Set.of("candidate"))
+                    .selectEpochId(stored, 1);
+            createAwait().until(() -> {
+                witness.watchConnection(client.getZookeeperClient().getZooKeeper());
+                return election.call() == 7;
+            });
+
+            client.getZookeeperClient().getZooKeeper().getTestable().closeSocket();
+
+            assertThat(election.call()).isNotEqualTo(7);
+            client.checkExists().forPath("/candidate");
+            assertThat(election.call()).isNotEqualTo(7);
+        }
+    }
+
+    private void assertOnlyConnectedCandidateContinuesEpoch(String connectString) throws Exception {
+        long formerEpoch;
+        try (TestCandidate first = new TestCandidate(createSettings(1, 3, connectString, null, null));
+                TestCandidate second = new TestCandidate(createSettings(2, 3, connectString, null, null))) {
+            createAwait().until(() -> first.candidateIds.size() == 2 || second.candidateIds.size() == 2);
+            createAwait().until(() -> first.writeEntries(Map.of()) || second.writeEntries(Map.of()));
+            TestCandidate elected = first.contentsAtElection != null ? first : second;
+            TestCandidate successor = elected.equals(first) ? second : first;
+            formerEpoch = elected.metadataEpoch;
+
+            elected.close();
+
+            createAwait().until(() -> successor.writeEntries(Map.of()));
+            assertThat(successor.metadataEpoch).isEqualTo(formerEpoch);
+        }
+
+        try (TestCandidate later = new TestCandidate(createSettings(1, 3, connectString, null, null))) {
+            createAwait().until(() -> later.writeEntries(Map.of()));
+            assertThat(later.metadataEpoch).isNotEqualTo(formerEpoch);
+        }
+    }
+
+    @Test
+    void restartOfAnExternalZooKeeperStartsAnEpoch() throws Exception {
+        try (TestCandidate tenant = new TestCandidate(createSettings(1, 3, startExternalEnsemble(), null, null))) {
+            createAwait().until(() -> tenant.writeEntries(Map.of()));
+            long formerEpoch = tenant.metadataEpoch;
+
+            TestCandidate server = running.getFirst();
+            stopCandidate(server);
+            createAwait().until(() -> tenant.contentsAtElection == null);
+            startCandidate(server.settings);
+
+            createAwait().until(() -> tenant.writeEntries(Map.of()));
+            assertThat(tenant.metadataEpoch).isNotEqualTo(formerEpoch);
+        }
     }
 
     @Test

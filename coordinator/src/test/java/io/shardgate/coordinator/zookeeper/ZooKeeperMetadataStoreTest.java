@@ -245,16 +245,6 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
     }
 
     /** Returns its connect string. */
-    private String startExternalEnsemble() throws Exception {
-        TestCandidate host = startMember(0, 1, null, null);
-        awaitElected(1);
-        try (CuratorFramework client = ZooKeeperClients.createClient(host.settings)) {
-            client.start();
-            client.create().forPath("/tenant");
-        }
-        return HOST + ":" + (basePort + 2) + "/tenant";
-    }
-
     private static ZooKeeperSettings replaceSecret(ZooKeeperSettings former, String clusterSecret) {
         return new ZooKeeperSettings(
                 former.dataDirectory(),

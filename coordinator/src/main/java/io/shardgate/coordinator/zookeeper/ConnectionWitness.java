@@ -1,0 +1,65 @@
+package io.shardgate.coordinator.zookeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An external ZooKeeper loses no acknowledged write during one connection, because a server closes its connections when it restarts or loses its
+ * leader. A candidate creates its election node after {@link #watchConnection}, and each write lists the election nodes as witnesses. A candidate that
+ * is listed, and still has that connection, therefore continues the metadata epoch.
+ */
+final class ConnectionWitness implements Watcher {
+    /** No process creates this node, so its watch reports only changes of the connection. */
+    private static final String WATCHED_PATH = "/shardgate/connection";
+
+    private @Nullable ZooKeeper watchedClient;
+    private volatile boolean hasDisconnected;
+
+    void watchConnection(ZooKeeper client) throws InterruptedException {
+        watchedClient = client;
+        hasDisconnected = false;
+        try {
+            client.exists(WATCHED_PATH, this);
+        } catch (KeeperException e) {
+            hasDisconnected = true;
+        }
+    }
+
+    @Override
+    public void process(WatchedEvent event) {
+        hasDisconnected = true;
+    }
+
+    boolean hasDisconnected() {
+        return hasDisconnected;
+    }
+
+    /** Only the candidate of {@code electionPath} answers, so the quorum size is 1. */
+    EpochWitnesses createEpochWitnesses(ZooKeeper client, String electionPath, Supplier<Set<String>> candidateNames) {
+        boolean isWatched = client.equals(watchedClient);
+        return new EpochWitnesses(
+                () -> candidateNames.get().stream().collect(toMap(name -> name, ConnectionWitness::computeWitnessId)),
+                (name, callback) -> {
+                    boolean isOwnNode = isWatched && electionPath.endsWith("/" + name);
+                    // ZooKeeper delivers this callback after every earlier event of the watch.
+                    client.sync(
+                            electionPath,
+                            (_, _, _) -> callback.accept(isOwnNode && !hasDisconnected ? computeWitnessId(name) : 0),
+                            null);
+                });
+    }
+
+    /** The name of an election node contains a random UUID. */
+    static long computeWitnessId(String candidateName) {
+        return UUID.nameUUIDFromBytes(candidateName.getBytes(UTF_8)).getMostSignificantBits();
+    }
+}
