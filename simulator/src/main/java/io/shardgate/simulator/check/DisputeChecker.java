@@ -1,5 +1,9 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.storage.log.ControlEntry.DisputeDecision;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.admin.AdminCommand.ResolveShard;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.ReplicationMessage.Append;
@@ -54,6 +58,11 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
 
     private record DisputeId(int groupId, int shardId, long changeIndex) {}
 
+    private record GroupShard(int groupId, int shardId) {}
+
+    private final Set<GroupShard> disputedShards = new HashSet<>();
+    private final Set<ResolveShard> operatorCommands = new HashSet<>();
+    private final Set<DisputeDecision> possibleDecisions = new HashSet<>();
     private final Set<Integer> alteredShardIds = new HashSet<>();
     private final Map<@Nullable SimulatedProcess, ProcessCopies> copiesByProcess = new HashMap<>();
     private final Map<VoteId, Vote> votes = new HashMap<>();
@@ -93,11 +102,20 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
+        if (envelope.message() instanceof AdminRequest request && request.command() instanceof ResolveShard command) {
+            operatorCommands.add(command);
+        }
         if (!(envelope.sender() instanceof StorageHost host)) {
             return;
         }
         if (envelope.message() instanceof StoreReport report) {
             recordReport(host, report);
+        } else if (envelope.message() instanceof Heartbeat heartbeat && heartbeat.storeHealth() != null) {
+            for (ShardDispute dispute : heartbeat.storeHealth().disputes()) {
+                if (dispute.content() != null) {
+                    possibleDecisions.add(new DisputeDecision(dispute.shardId(), new ShardDispute.Decision(host.getNodeId(), dispute.content())));
+                }
+            }
         } else if (envelope.message() instanceof Append append) {
             for (int offset = 0; offset < append.entries().size(); offset++) {
                 LogEntry entry = append.entries().get(offset);
@@ -106,10 +124,21 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
                 long index = append.firstIndex() + offset;
                 if (control instanceof ScrubEnd end && checkedEnds.add(end)) {
                     checkScrubEnd(host, index, entry.term(), end);
-                } else if (control instanceof ControlEntry.DisputeDecision decision) {
+                } else if (control instanceof DisputeDecision decision) {
+                    checkDecision(host, decision);
                     justifiedDisputes.add(new DisputeId(host.getGroupId(), decision.shardId(), index));
                 }
             }
+        }
+    }
+
+    private void checkDecision(StorageHost primary, DisputeDecision entry) {
+        boolean isDisputed = disputedShards.contains(new GroupShard(primary.getGroupId(), entry.shardId()));
+        boolean isRequested = operatorCommands.contains(new ResolveShard(entry.shardId(), entry.decision().nodeId()));
+        boolean isContentReported = possibleDecisions.contains(entry);
+        if (!isDisputed || !isRequested || !isContentReported) {
+            throw new InvariantViolation("RequestedDecision", primary + " logs " + entry + " with isDisputed=" + isDisputed
+                    + " isRequested=" + isRequested + " isContentReported=" + isContentReported);
         }
     }
 
@@ -155,10 +184,12 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
         long distinctCount = end.digests().stream().distinct().count();
         boolean isJustified =
                 alteredShardIds.contains(end.shardId()) && (distinctCount == 3 || hasCopiedMajority(primary, end));
+        GroupShard shard = new GroupShard(primary.getGroupId(), end.shardId());
         // A later scrub of an open dispute can void its decision.
-        if (isJustified || !end.disputedDiskIds().isEmpty()) {
+        if (isJustified || (!end.disputedDiskIds().isEmpty() && disputedShards.contains(shard))) {
+            disputedShards.add(shard);
             justifiedDisputes.add(new DisputeId(primary.getGroupId(), end.shardId(), index));
-        } else if (distinctCount == 1) {
+        } else if (end.disputedDiskIds().isEmpty() && distinctCount == 1) {
             lastEqualScrubsByGroupId.put(primary.getGroupId(), new EqualScrub(index, term, end));
         }
         if (distinctCount == 1 || isJustified) {

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.fault;
 
+import io.shardgate.core.topology.LogPosition;
+import io.shardgate.coordinator.metadata.GroupRecord;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.coordinator.metadata.StoredMetadata;
@@ -30,7 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Detects the one double fault after which a group may wait for an operator: one member's disk is missing or old, and another member has
+ * Detects the one double fault after which a group may wait for an operator: one member's disk is missing, or has lost the last copy of an entry, and another member has
  * restarted before both others had stored its exclusion. A group that stops for any other reason fails the run.
  */
 final class BlockedGroups implements NetworkObserver {
@@ -158,7 +160,7 @@ final class BlockedGroups implements NetworkObserver {
         cluster.getContext().scheduler().scheduleAction(CHECK_INTERVAL_NANOS, () -> {
             for (StorageHost host : cluster.listStorageHosts()) {
                 if (host.isRunning()
-                        && (host.getStatus().isBlank() || host.getStatus().missingLogEnd() != null)
+                        && (host.getStatus().isBlank() || hasLostLastCopyOfEntry(host))
                         && isBlockedWithout(host)
                         && recoveredGroupIds.add(host.getGroupId())) {
                     AdminCommand command =
@@ -174,6 +176,16 @@ final class BlockedGroups implements NetworkObserver {
             }
             scheduleRecoveries();
         });
+    }
+
+    /** Any other old disk must not stop its group, because the most advanced of the three logs has all that it lacks. */
+    private boolean hasLostLastCopyOfEntry(StorageHost host) {
+        LogPosition missingLogEnd = host.getStatus().missingLogEnd();
+        return missingLogEnd != null
+                && cluster.getGroupHosts(host.getGroupId()).stream()
+                        .filter(member -> member.isRunning() && readGroup(host.getGroupId()).membership().hasMember(member.getNodeId()))
+                        .map(StorageHost::getStatus)
+                        .allMatch(status -> new LogPosition(status.lastTerm(), status.lastIndex()).compareTo(missingLogEnd) < 0);
     }
 
     boolean isBlockedWithout(StorageHost missingHost) {
@@ -193,7 +205,7 @@ final class BlockedGroups implements NetworkObserver {
                 .filter(status -> membership.hasMember(status.nodeId()))
                 .toList();
         long term = survivors.stream().mapToLong(Heartbeat::term).max().orElse(0);
-        long appointedTerm = readAppointedTerm(missingHost.getGroupId());
+        long appointedTerm = readGroup(missingHost.getGroupId()).appointedTerm();
         int position = membership.findPosition(missingHost.getNodeId());
         return survivors.stream().noneMatch(status -> status.isServing() && status.term() == term)
                 && !mustBeExcluded(new Position(missingHost.getGroupId(), position))
@@ -203,11 +215,10 @@ final class BlockedGroups implements NetworkObserver {
                                 status -> status.lastTerm() == appointedTerm && status.excludedPosition() == position);
     }
 
-    private long readAppointedTerm(int groupId) {
+    private GroupRecord readGroup(int groupId) {
         return StoredMetadata.decodeEntries(cluster.getMetadata().copyContents()).groups().stream()
                 .filter(group -> group.groupId() == groupId)
                 .findFirst()
-                .orElseThrow()
-                .appointedTerm();
+                .orElseThrow();
     }
 }
