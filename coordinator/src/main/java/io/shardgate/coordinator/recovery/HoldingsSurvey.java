@@ -177,9 +177,9 @@ final class HoldingsSurvey {
                 || joinsWithRecovery(node);
     }
 
-    /** No member joins a group whose list is being rebuilt. The recovery ends that rebuild, so its preview must include them. */
+    /** No member joins a group whose list is being rebuilt or confirmed. The recovery ends that wait, so its preview must include them. */
     private boolean joinsWithRecovery(Node node) {
-        return group.isRebuilding()
+        return (group.isRebuilding() || group.confirmation.isPending())
                 && !group.isRecovering()
                 && group.getMembership().hasMember(node.getId())
                 && node.isRunning()
