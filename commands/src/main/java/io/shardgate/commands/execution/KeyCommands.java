@@ -48,6 +48,10 @@ final class KeyCommands {
                 }
                 reply.writeInteger(version);
             }
+            case SHARDEXPIRE -> {
+                command.getKeys().forEach(keyspace::loadKey);
+                reply.writeOk();
+            }
             case SHARDWATCH -> {
                 keyspace.observeShard();
                 reply.writeInteger(keyspace.getRows().getSequence());

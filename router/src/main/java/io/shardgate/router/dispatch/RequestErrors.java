@@ -52,6 +52,10 @@ final class RequestErrors {
         return createError(request, Status.TIMEOUT, ", which refuses its resend");
     }
 
+    static CallResult createInputLimitError(RoutedRequest request) {
+        return createError(request, Status.CLUSTERDOWN, "");
+    }
+
     static CallResult createMemoryError(RoutedRequest request) {
         return createError(request, Status.TRYAGAIN, "");
     }
@@ -94,6 +98,7 @@ final class RequestErrors {
             case BAD_TOKEN -> "the token is ahead of the shard";
             case NO_SPACE -> "the group is out of disk space";
             case EXPIRED -> "the request expired in a queue of the storage node";
+            case NEEDS_GROUP_TIME -> "only a primary with a follower can judge the deadline of a key";
             case STALLED -> "the storage node has stalled";
             case OUTCOME_UNKNOWN -> "the primary lost its term";
         };

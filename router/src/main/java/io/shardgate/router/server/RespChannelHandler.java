@@ -15,6 +15,7 @@ import io.shardgate.router.Router;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -206,7 +207,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public long measureBufferedBytes() {
-        return input.getBufferedBytes() + output.getUsedBytes();
+        return input.getBufferedBytes() + flowControl.getReservedBytes() + output.getUsedBytes();
     }
 
     @Override
@@ -271,6 +272,21 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     @Override
     public long getUnsentBytes() {
         return output.getBufferedBytes();
+    }
+
+    @Override
+    public long getWrittenBytes() {
+        return output.getAppendedBytes();
+    }
+
+    @Override
+    public boolean isOutputAcknowledged() {
+        return !output.isFlushNeeded() && IoBackend.isOutputAcknowledged(channel);
+    }
+
+    @Override
+    public boolean isAtInputLimit() {
+        return flowControl.isAtInputLimit();
     }
 
     @Override
