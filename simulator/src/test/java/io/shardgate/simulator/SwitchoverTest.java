@@ -1,22 +1,22 @@
 package io.shardgate.simulator;
 
-import static io.shardgate.simulator.runtime.Durations.SECOND;
-import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
-import io.shardgate.core.message.ControlMessage.Appoint;
-import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.core.runtime.WorkerLane;
-import java.util.ArrayList;
-import java.util.List;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.ControlMessage.StartMove;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SwitchoverTest {
@@ -68,7 +68,8 @@ class SwitchoverTest {
         scenario.runUntilSent(Scenario.hasType(SwitchoverReady.class));
 
         successor.setPaused(true);
-        assertThat(scenario.runUntilSent(Scenario.hasType(Appoint.class)).receiver()).isNotEqualTo(successor);
+        assertThat(scenario.runUntilSent(Scenario.hasType(Appoint.class)).receiver())
+                .isNotEqualTo(successor);
         scenario.runForMillis(3_000);
         successor.setPaused(false);
 
@@ -90,7 +91,8 @@ class SwitchoverTest {
         stopped.killProcess();
         scenario.runForMillis(100);
 
-        assertThat(scenario.awaitFirst(startSwitchover(stopped, 60 * SECOND)).toString()).contains("must be a running");
+        assertThat(scenario.awaitFirst(startSwitchover(stopped, 60 * SECOND)).toString())
+                .contains("must be a running");
     }
 
     @Test
@@ -131,7 +133,9 @@ class SwitchoverTest {
 
     private List<AdminResult> startSwitchover(StorageHost successor, long timeoutNanos) {
         List<AdminResult> results = new ArrayList<>();
-        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SwitchPrimary(0, successor.getNodeId()), timeoutNanos, results::add);
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(new AdminCommand.SwitchPrimary(0, successor.getNodeId()), timeoutNanos, results::add);
         return results;
     }
 }

@@ -2,9 +2,7 @@ package io.shardgate.coordinator.admin;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.membership.GroupSupervisors;
-import io.shardgate.coordinator.metadata.RequestLog.Switchover;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.state.AppointmentRule;
 import io.shardgate.coordinator.state.ClusterState;
@@ -43,7 +41,8 @@ public final class MaintenanceCommands {
 
     AdminResult switchPrimary(long requestId, SwitchPrimary command) throws AdminCommandException {
         Group group = state.requireGroup(command.groupId());
-        return new SwitchoverGoal(state.requestLog, group, supervisors.getSupervisor(group), requestId, command.nodeId())
+        return new SwitchoverGoal(
+                        state.requestLog, group, supervisors.getSupervisor(group), requestId, command.nodeId())
                 .pursueGoal();
     }
 

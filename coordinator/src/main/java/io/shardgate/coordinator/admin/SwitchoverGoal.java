@@ -32,23 +32,29 @@ record SwitchoverGoal(RequestLog requestLog, Group group, GroupSupervisor superv
                 : acceptRequest().formerPrimaryId();
         if (supervisor.isSwitching()) {
             return describePendingChange();
-        } else if (nodeId.isEmpty() ? !formerPrimaryId.equals(group.getPrimaryId()) : nodeId.equals(group.getPrimaryId())) {
+        } else if (nodeId.isEmpty()
+                ? !formerPrimaryId.equals(group.getPrimaryId())
+                : nodeId.equals(group.getPrimaryId())) {
             return MaintenanceCommands.describePrimary(group);
         } else if (!group.getMembership().hasMember(formerPrimaryId)) {
             throw new AdminCommandException("the replacement of " + formerPrimaryId + " has superseded the switchover");
         }
-        // Each attempt holds the group's writes, so it is repeated only for a follower that can catch up during that hold.
+        // Each attempt holds the group's writes, so it is repeated only for a follower that can catch up during that
+        // hold.
         supervisor.listSuccessorIds().stream()
                 .filter(this::isRequested)
-                .filter(successorId -> isFirstAttempt || group.getNode(successorId).lag.getLagMillis() < PrepareSwitchover.HOLD_MILLIS)
+                .filter(successorId ->
+                        isFirstAttempt || group.getNode(successorId).lag.getLagMillis() < PrepareSwitchover.HOLD_MILLIS)
                 .findFirst()
                 .ifPresent(successorId -> supervisor.startSwitchover(requestId, successorId));
-        return new Pending((nodeId.isEmpty() ? "a follower" : nodeId) + " must catch up with the primary " + group.getPrimaryId());
+        return new Pending(
+                (nodeId.isEmpty() ? "a follower" : nodeId) + " must catch up with the primary " + group.getPrimaryId());
     }
 
     private Switchover acceptRequest() throws AdminCommandException {
         // A connected process whose heartbeats are late may only have stalled.
-        List<String> followerIds = group.listNodes(node -> node.getPeer() != null
+        List<String> followerIds = group
+                .listNodes(node -> node.getPeer() != null
                         && node.getHeartbeat().isVerified()
                         && !node.getHeartbeat().isShuttingDown()
                         && !node.getId().equals(group.getPrimaryId()))
@@ -62,7 +68,8 @@ record SwitchoverGoal(RequestLog requestLog, Group group, GroupSupervisor superv
         Failed superseded = new Failed("a later switchover has superseded this one, and requires that "
                 + (nodeId.isEmpty() ? "another member than " + group.getPrimaryId() : nodeId)
                 + " is the primary of groupId=" + group.id);
-        requestLog.listOperations(Switchover.class)
+        requestLog
+                .listOperations(Switchover.class)
                 .filter(earlier -> group.getMembership().hasMember(earlier.formerPrimaryId()))
                 .toList()
                 .forEach(earlier -> requestLog.finishRequests(earlier, superseded));

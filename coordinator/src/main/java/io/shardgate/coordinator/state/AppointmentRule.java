@@ -8,8 +8,8 @@ import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Outside a forced recovery, only a member with every committed entry is eligible. The replies are those of listed incarnations. */
 public final class AppointmentRule {

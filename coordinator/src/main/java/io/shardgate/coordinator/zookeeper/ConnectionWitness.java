@@ -50,10 +50,14 @@ final class ConnectionWitness implements Watcher {
                 () -> candidateNames.get().stream().collect(toMap(name -> name, ConnectionWitness::computeWitnessId)),
                 (name, callback) -> {
                     boolean isOwnNode = isWatched && electionPath.endsWith("/" + name);
-                    // ZooKeeper delivers a success after every earlier event of the watch, but a failure before its own.
+                    // ZooKeeper delivers a success after every earlier event of the watch, but a failure before its
+                    // own.
                     client.sync(
                             electionPath,
-                            (resultCode, _, _) -> callback.accept(resultCode == KeeperException.Code.OK.intValue() && isOwnNode && !hasDisconnected ? computeWitnessId(name) : 0),
+                            (resultCode, _, _) -> callback.accept(
+                                    resultCode == KeeperException.Code.OK.intValue() && isOwnNode && !hasDisconnected
+                                            ? computeWitnessId(name)
+                                            : 0),
                             null);
                 });
     }

@@ -250,7 +250,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             formatEntry.start();
             while (!isClosed) {
                 if (supervisor == null) {
-                    connectionWitness.watchConnection(client.getZookeeperClient().getZooKeeper());
+                    connectionWitness.watchConnection(
+                            client.getZookeeperClient().getZooKeeper());
                 }
                 try (LeaderLatch latch = new LeaderLatch(client, ELECTION_PATH, listener.getCandidateId())) {
                     latch.start();
@@ -263,8 +264,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     }
 
     /** Reports the candidates if their nodes differ from {@link #candidateNames}. */
-    private void reportCandidates(ZooKeeper handle, Listener listener)
-            throws KeeperException, InterruptedException {
+    private void reportCandidates(ZooKeeper handle, Listener listener) throws KeeperException, InterruptedException {
         Set<String> names = Set.copyOf(handle.getChildren(ELECTION_PATH, false));
         if (!names.equals(candidateNames) && !names.isEmpty()) {
             List<String> candidateIds =
@@ -334,7 +334,9 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         Map<String, byte[]> contents = session.readAll();
         candidateNames = Set.of();
         reportCandidates(handle, listener);
-        EpochWitnesses witnesses = supervisor == null ? connectionWitness.createEpochWitnesses(handle, electionPath, () -> candidateNames) : supervisor.createEpochWitnesses();
+        EpochWitnesses witnesses = supervisor == null
+                ? connectionWitness.createEpochWitnesses(handle, electionPath, () -> candidateNames)
+                : supervisor.createEpochWitnesses();
         long epochId =
                 witnesses.selectEpochId(session.getStoredEpoch(), ensemble == null ? 1 : ensemble.getQuorumSize());
         session.writeEpoch(witnesses.describeEpoch(epochId));

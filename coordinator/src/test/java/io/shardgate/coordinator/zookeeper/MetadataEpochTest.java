@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.zookeeper;
 
-import java.util.Set;
 import static io.shardgate.coordinator.zookeeper.FencedSession.METADATA_PATH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
@@ -87,11 +87,13 @@ class MetadataEpochTest extends EnsembleTestBase {
 
     @Test
     void reconnectedSessionIsNoWitness() throws Exception {
-        try (CuratorFramework client = ZooKeeperClients.createClient(createSettings(1, 3, startExternalEnsemble(), null, null))) {
+        try (CuratorFramework client =
+                ZooKeeperClients.createClient(createSettings(1, 3, startExternalEnsemble(), null, null))) {
             client.start();
             MetadataEpoch stored = new MetadataEpoch(7, List.of(ConnectionWitness.computeWitnessId("candidate")));
             ConnectionWitness witness = new ConnectionWitness();
-            Callable<Long> election = () -> witness.createEpochWitnesses(client.getZookeeperClient().getZooKeeper(), "/candidate", () -> Set.of("candidate"))
+            Callable<Long> election = () -> witness.createEpochWitnesses(
+                            client.getZookeeperClient().getZooKeeper(), "/candidate", () -> Set.of("candidate"))
                     .selectEpochId(stored, 1);
             createAwait().until(() -> {
                 witness.watchConnection(client.getZookeeperClient().getZooKeeper());

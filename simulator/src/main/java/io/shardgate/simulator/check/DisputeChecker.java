@@ -1,10 +1,9 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.storage.log.ControlEntry.DisputeDecision;
-import io.shardgate.core.message.ControlMessage.Heartbeat;
-import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.admin.AdminCommand.ResolveShard;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
@@ -19,6 +18,7 @@ import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ControlEntry.DisputeDecision;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.Collections;
@@ -113,7 +113,8 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
         } else if (envelope.message() instanceof Heartbeat heartbeat && heartbeat.storeHealth() != null) {
             for (ShardDispute dispute : heartbeat.storeHealth().disputes()) {
                 if (dispute.content() != null) {
-                    possibleDecisions.add(new DisputeDecision(dispute.shardId(), new ShardDispute.Decision(host.getNodeId(), dispute.content())));
+                    possibleDecisions.add(new DisputeDecision(
+                            dispute.shardId(), new ShardDispute.Decision(host.getNodeId(), dispute.content())));
                 }
             }
         } else if (envelope.message() instanceof Append append) {
@@ -134,11 +135,14 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
 
     private void checkDecision(StorageHost primary, DisputeDecision entry) {
         boolean isDisputed = disputedShards.contains(new GroupShard(primary.getGroupId(), entry.shardId()));
-        boolean isRequested = operatorCommands.contains(new ResolveShard(entry.shardId(), entry.decision().nodeId()));
+        boolean isRequested = operatorCommands.contains(
+                new ResolveShard(entry.shardId(), entry.decision().nodeId()));
         boolean isContentReported = possibleDecisions.contains(entry);
         if (!isDisputed || !isRequested || !isContentReported) {
-            throw new InvariantViolation("RequestedDecision", primary + " logs " + entry + " with isDisputed=" + isDisputed
-                    + " isRequested=" + isRequested + " isContentReported=" + isContentReported);
+            throw new InvariantViolation(
+                    "RequestedDecision",
+                    primary + " logs " + entry + " with isDisputed=" + isDisputed + " isRequested=" + isRequested
+                            + " isContentReported=" + isContentReported);
         }
     }
 

@@ -1,9 +1,8 @@
 package io.shardgate.simulator.fault;
 
-import io.shardgate.core.topology.LogPosition;
-import io.shardgate.coordinator.metadata.GroupRecord;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
+import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult.Pending;
@@ -13,6 +12,7 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -183,9 +183,11 @@ final class BlockedGroups implements NetworkObserver {
         LogPosition missingLogEnd = host.getStatus().missingLogEnd();
         return missingLogEnd != null
                 && cluster.getGroupHosts(host.getGroupId()).stream()
-                        .filter(member -> member.isRunning() && readGroup(host.getGroupId()).membership().hasMember(member.getNodeId()))
+                        .filter(member -> member.isRunning()
+                                && readGroup(host.getGroupId()).membership().hasMember(member.getNodeId()))
                         .map(StorageHost::getStatus)
-                        .allMatch(status -> new LogPosition(status.lastTerm(), status.lastIndex()).compareTo(missingLogEnd) < 0);
+                        .allMatch(status ->
+                                new LogPosition(status.lastTerm(), status.lastIndex()).compareTo(missingLogEnd) < 0);
     }
 
     boolean isBlockedWithout(StorageHost missingHost) {

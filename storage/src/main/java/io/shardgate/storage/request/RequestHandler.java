@@ -1,10 +1,10 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
