@@ -37,6 +37,7 @@ abstract class EnsembleTestBase {
     @AfterEach
     void stopAll() {
         running.parallelStream().forEach(TestCandidate::close);
+        Ports.releaseRange(basePort);
     }
 
     List<TestCandidate> startEnsemble(String secret, TlsKeys tls) {
