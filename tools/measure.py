@@ -72,6 +72,7 @@ def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
         "overload": Test(1, False, f"overload {resending} {overload}", "--routers 2", has_one_storage_core=True),
         "scan-flood": Test(1, True, f"scan-flood {players}"),
         "batch-job": Test(1, True, f"batch-job {players}"),
+        "trades": Test(2, False, "trades --moves"),
         "hash-churn": Test(1, False, "hash-churn"),
         "key-listing": Test(1, False, "key-listing"),
         "small-moves": Test(2, False, f"hot-shard --warm-up 8s --move-count {30 if is_quick else 200}"),

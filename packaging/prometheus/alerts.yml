@@ -209,3 +209,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The backup adds no restore points.'
+
+      - alert: ShardgateTransactionUnresolved
+        expr: shardgate_unresolved_transactions > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has {{ $value }} unresolved transactions, which `shardgate status` lists.'

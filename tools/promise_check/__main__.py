@@ -156,7 +156,7 @@ def run_local(arguments: argparse.Namespace) -> int:
         tls_ca_path = cluster.authority.certificate_path if cluster.authority else None
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)
         settings.has_hash_tag_order = lambda: not cluster.is_first_release
-        settings.has_ordered_wait = arguments.upgrade_from is None
+        settings.has_ordered_wait = settings.has_trades = arguments.upgrade_from is None
         create_driver = (
             partial(UpgradeDriver, arguments.launcher) if arguments.upgrade_from else DRIVERS[arguments.faults]
         )

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise
 
 from .content import ABSENT_DIGEST
-from .history import Attempt, RunSettings
+from .history import Attempt, RunSettings, Violation
+from .trades import TRADE_KINDS, check_trades
 
 UNKNOWN_STATUSES = ("TIMEOUT", "DISCONNECTED")
 STORED_STATUSES = ("OK", "REJECTED", "TXNABORT")
@@ -24,13 +25,6 @@ EXPECTED_STATUSES = {
 CLOCK_SKEW_SECONDS = 1
 # The time within which a group has to detect that its volumes have free space again.
 MAX_SPACE_REPORT_SECONDS = 3
-
-
-@dataclass
-class Violation:
-    rule: str
-    evidence: list[Attempt]
-    detail: str = ""
 
 
 def group_attempts(attempts: Iterable[Attempt], get_key: Callable[[Attempt], str]) -> dict[str, list[Attempt]]:
@@ -276,6 +270,8 @@ def check_key_scans(attempts: list[Attempt], players: dict[str, PlayerChecker]) 
 
 
 def check_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violation]:
+    trade_attempts = [attempt for attempt in attempts if attempt.kind in TRADE_KINDS]
+    attempts = [attempt for attempt in attempts if attempt.kind not in TRADE_KINDS]
     players = {
         player: PlayerChecker(player_attempts)
         for player, player_attempts in group_attempts(attempts, lambda attempt: attempt.player).items()
@@ -285,6 +281,7 @@ def check_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violat
         *check_key_scans(attempts, players),
         *check_tag_pipelines(attempts),
         *check_inventories(attempts),
+        *check_trades(settings, trade_attempts),
     ]
     for checker in players.values():
         violations += checker.check_all()

@@ -29,6 +29,8 @@ Kind = Literal[
     "inventory_write",
     "inventory_read",
     "inventory_scan",
+    "trade",
+    "trade_read",
 ]
 
 
@@ -78,8 +80,10 @@ class Attempt:
     is_multiplexed: bool = False
     # True for a plain write without a guard, so that only a fault can keep it out of the ledger.
     is_unconditional: bool = False
-    # Ledger: write_id to application count. Key scan: player to occurrence count.
+    # Ledger: write_id to application count. Key scan: player to occurrence count. Trades: trader to position.
     entries: dict[str, int] = field(default_factory=dict)
+    # For each trader, the change of a trade, or the gold that a read returned.
+    gold: dict[str, int] = field(default_factory=dict)
     # A full_group is an interval in which two or three volumes of a group were full. It never owned these shards then.
     other_shard_ids: list[int] = field(default_factory=list)
     # True for a write that is repeated after the last fault until it succeeds.
@@ -95,6 +99,13 @@ class Attempt:
         values = {name: getattr(self, name) for name in self.__slots__}
         required_names = ("kind", "player", "start_time")
         return json.dumps({k: v for k, v in values.items() if k in required_names or v != getattr(defaults, k)})
+
+
+@dataclass
+class Violation:
+    rule: str
+    evidence: list[Attempt]
+    detail: str = ""
 
 
 @dataclass

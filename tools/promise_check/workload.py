@@ -31,6 +31,7 @@ from .history import POOL_NAME, POOL_PREFIX, RETRYABLE_STATUSES, Attempt, RunSet
 from .inventory import InventoryWorker
 from .pipelines import send_delayed_writes, send_tag_reads, send_tag_writes
 from .resp import CONNECTION_ERRORS, Command, ErrorReply, Router, describe_disconnection
+from .trades import TradeWorkload
 
 PLAYER_COUNT = 600
 HOT_PLAYER_COUNT = 8
@@ -38,6 +39,7 @@ HOT_PLAYER_COUNT = 8
 LARGE_PLAYER_RANGE = slice(HOT_PLAYER_COUNT - 2, HOT_PLAYER_COUNT + 2)
 WORKER_COUNT = 48
 COLD_WORKER_COUNT = 4
+TRADER_COUNT = 12
 INVENTORY_WORKER_COUNT = 3
 ORDERED_WORKER_COUNT = 24
 FINAL_WRITE_TIMEOUT_SECONDS = 20
@@ -59,6 +61,8 @@ class LoadSettings:
     # While a server's clock is behind, its shard may accept an old request ID.
     has_wrong_clocks: bool = False
     has_ordered_wait: bool = True
+    # False if the run starts below format level 4.
+    has_trades: bool = True
     # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
     has_hash_tag_order: Callable[[], bool] = lambda: True
 
@@ -78,6 +82,7 @@ class Workload:
         self.inventory_workers = [
             InventoryWorker(client, f"{prefix}-inventory-{index}") for index in range(INVENTORY_WORKER_COUNT)
         ]
+        self.trade_workloads = [TradeWorkload(client, self.players[-TRADER_COUNT:])] if settings.has_trades else []
         self.identifiers = itertools.count()
         self.idle_sessions: deque[tuple[Session, list[str]]] = deque()
         self.recent_writes: deque[Write] = deque(maxlen=200)
@@ -406,6 +411,7 @@ class Workload:
     async def run_load(self) -> None:
         await asyncio.gather(
             self.run_scanner(),
+            *(trades.run_load(self.settings.duration_seconds) for trades in self.trade_workloads),
             *(worker.run_load(self.settings.duration_seconds) for worker in self.inventory_workers),
             *(self.run_worker() for _ in range(WORKER_COUNT)),
             *(self.run_ordered_worker() for _ in range(ORDERED_WORKER_COUNT)),
@@ -425,6 +431,8 @@ class Workload:
         """Records each player's ledger between two equal reads, since a write with an unknown outcome can apply late."""
         for worker in self.inventory_workers:
             await worker.read_final_state()
+        for trades in self.trade_workloads:
+            await trades.read_final_state()
         deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
         for player in self.players + self.cold_players:
             while time.monotonic() < deadline:

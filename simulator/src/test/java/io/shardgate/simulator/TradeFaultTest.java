@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.message.DataMessage.DataReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.TransactionStatus;
@@ -54,6 +55,16 @@ class TradeFaultTest extends TradeFixture {
     }
 
     @Test
+void tradeWhoseDecisionIsUnansweredStillCommits() {
+List<StorageHost> home = scenario.cluster.getGroupHosts(0);
+scenario.network.dropMessages(Scenario.hasType(DataReply.class).and(Scenario.hasReceiver(scenario.router)).and(envelope -> home.contains(envelope.sender())));
+
+assertThat(scenario.runCall("sale", formatTrade().split(" ", -1)).getText()).startsWith("TIMEOUT");
+
+assertTraded(true);
+}
+
+@Test
     void resolutionSurvivesTheMovesOfBothShards() {
         Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
         assertThat(runLine(formatTrade())).hasToString(COMMITTED);

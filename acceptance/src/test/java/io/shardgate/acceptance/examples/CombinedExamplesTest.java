@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.examples;
 
+import io.shardgate.examples.GuildBank;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.client.Commands;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Game servers run all four patterns on the same players and crash at random instants. Gold and items are conserved. */
+/** Game servers run all patterns on the same players and crash at random instants. Gold and items are conserved. */
 class CombinedExamplesTest {
     private static final int SERVER_COUNT = 6;
     private static final int CRASHES_PER_SERVER = 25;
@@ -51,7 +52,8 @@ class CombinedExamplesTest {
     private final Set<String> receiptIds = ConcurrentHashMap.newKeySet();
     private final Set<String> paidOrderIds = ConcurrentHashMap.newKeySet();
     private final Queue<Consumer<Session>> interruptedOperations = new ConcurrentLinkedQueue<>();
-    private final AtomicLong clockSeconds = new AtomicLong();
+    private final GuildBank bank = new GuildBank("combined");
+private final AtomicLong clockSeconds = new AtomicLong();
 
     @Test
     void conservesGoldAndItemsThroughCrashes() {
@@ -64,13 +66,13 @@ class CombinedExamplesTest {
                         () -> runCrashingServer(new Random(seed)), Thread::startVirtualThread))
                 .toList()
                 .forEach(CompletableFuture::join);
-        players.forEach(player -> Trade.recoverTrades(session, player));
+        
         interruptedOperations.forEach(operation -> operation.accept(session));
 
         assertThat(interruptedOperations).hasSize(SERVER_COUNT * CRASHES_PER_SERVER);
         assertThat(sumField(Player::getInventoryKey, SWORD)).isEqualTo(players.size() * INITIAL_SWORD_COUNT);
         assertThat(sumField(Player::getInventoryKey, POTION)).isPositive().isEqualTo(paidOrderIds.size());
-        assertThat(sumField(Player::getProfileKey, Player.GOLD_FIELD))
+        assertThat(sumField(Player::getProfileKey, Player.GOLD_FIELD) + readField(bank.getKey(), Player.GOLD_FIELD))
                 .isEqualTo(receiptIds.size() * RECEIPT_GOLD
                         - paidOrderIds.size() * POTION_PRICE
                         + sumField(Player::getProfileKey, EARNED_FIELD));
@@ -117,7 +119,7 @@ class CombinedExamplesTest {
         String orderId = "order " + random.nextLong();
         Trade trade = new Trade("listing " + random.nextInt(20), seller, player, SWORD, random.nextInt(200));
         long goldChange = random.nextLong(-20, 20);
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(6)) {
             case 0 ->
                 session -> {
                     receiptIds.add(receiptId);
@@ -126,7 +128,9 @@ class CombinedExamplesTest {
             case 1 ->
                 session -> Purchases.buyItem(session, player, POTION, POTION_PRICE, orderId)
                         .ifPresent(_ -> paidOrderIds.add(orderId));
-            case 2 -> trade::executeTrade;
+            case 2 -> session -> trade.executeTrade(session, orderId);
+case 3 -> session -> bank.depositGold(session, player, POTION_PRICE, orderId);
+case 4 -> session -> bank.withdrawGold(session, player, POTION_PRICE, orderId);
             default -> session -> playWithLock(session, player, goldChange);
         };
     }

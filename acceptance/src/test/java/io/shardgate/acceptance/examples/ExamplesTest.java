@@ -1,5 +1,8 @@
 package io.shardgate.acceptance.examples;
 
+import io.shardgate.examples.GuildBank;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.UUID;
 import static io.shardgate.examples.SessionLock.LEASE_DURATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -137,41 +140,25 @@ class ExamplesTest {
         assertThat(first.acquireProfile(saveTime)).contains(Map.of("gold", "30"));
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 100", "2, 100", "3, 100", "1, 99", "2, 99", "3, 99"})
-    void recoversTradeAfterCrash(int completedStepCount, long buyerGold) {
-        Trade trade = createTrade(buyerGold, 2);
-        Session crashingServer = client.createSession();
-        assertThat(trade.openEscrow(crashingServer)).isTrue();
-        if (completedStepCount >= 2) {
-            boolean isPaid = trade.decideTrade(crashingServer);
-            if (completedStepCount == 3) {
-                trade.closeEscrow(crashingServer, isPaid);
-            }
-        }
+@ParameterizedTest
+@ValueSource(longs = {99, 100})
+void repeatedTradeKeepsItsFirstResult(long buyerGold) {
+Trade trade = createTrade(buyerGold, 2);
+boolean expectsPayment = buyerGold >= trade.price();
+assertThat(trade.executeTrade(client.createSession(), "order")).isEqualTo(expectsPayment);
 
-        Trade.recoverTrades(client.createSession(), trade.seller());
+Receipts.grantReceipt(client.createSession(), trade.buyer(), "receipt of " + trade.buyer().id(), 1000);
 
-        boolean expectsPayment = buyerGold >= trade.price();
-        assertPlayer(trade.seller(), expectsPayment ? 100 : 0, expectsPayment ? 1 : 2);
-        assertPlayer(trade.buyer(), expectsPayment ? 0 : buyerGold, expectsPayment ? 1 : 0);
-
-        // A paused server resumes after the recovery, when the buyer has enough gold.
-        Receipts.grantReceipt(
-                client.createSession(),
-                trade.buyer(),
-                "receipt of " + trade.buyer().id(),
-                1000);
-        assertThat(trade.executeTrade(crashingServer)).isEqualTo(expectsPayment);
-        assertPlayer(trade.seller(), expectsPayment ? 100 : 0, expectsPayment ? 1 : 2);
-        assertPlayer(trade.buyer(), 1000 + (expectsPayment ? 0 : buyerGold), expectsPayment ? 1 : 0);
-    }
+assertThat(trade.executeTrade(client.createSession(), "order")).isEqualTo(expectsPayment);
+assertPlayer(trade.seller(), expectsPayment ? 100 : 0, expectsPayment ? 1 : 2);
+assertPlayer(trade.buyer(), 1000 + (expectsPayment ? 0 : buyerGold), expectsPayment ? 1 : 0);
+}
 
     @Test
     void executesConcurrentlyRepeatedTradeOnce() {
         Trade trade = createTrade(1000, 5);
 
-        assertThat(runConcurrently(trade::executeTrade)).containsOnly(true);
+        assertThat(runConcurrently(session -> trade.executeTrade(session, createOrderId()))).containsOnly(true);
 
         assertPlayer(trade.seller(), 100, 4);
         assertPlayer(trade.buyer(), 900, 1);
@@ -181,7 +168,7 @@ class ExamplesTest {
     void refusesTradeOfMissingItem() {
         Trade trade = createTrade(1000, 0);
 
-        assertThat(trade.executeTrade(client.createSession())).isFalse();
+        assertThat(trade.executeTrade(client.createSession(), createOrderId())).isFalse();
 
         assertPlayer(trade.seller(), 0, 0);
         assertPlayer(trade.buyer(), 1000, 0);
@@ -219,7 +206,7 @@ class ExamplesTest {
         Queue<Player> waitingBuyers = new ConcurrentLinkedQueue<>(buyers);
 
         assertThat(runConcurrently(session ->
-                        new Trade("listing", seller, waitingBuyers.remove(), ITEM, 100).executeTrade(session)))
+                        new Trade("listing", seller, waitingBuyers.remove(), ITEM, 100).executeTrade(session, createOrderId())))
                 .containsOnlyOnce(true);
 
         assertPlayer(seller, 100, 0);
@@ -229,66 +216,45 @@ class ExamplesTest {
     @Test
     void buyerPaysEachOfTwoSellersWithOneListingId() {
         Trade first = createTrade(200, 1);
-        Trade second = new Trade(first.id(), createPlayer(0, 0, 1), first.buyer(), ITEM, 100);
+        Trade second = new Trade(first.listingId(), createPlayer(0, 0, 1), first.buyer(), ITEM, 100);
 
-        assertThat(first.executeTrade(client.createSession())).isTrue();
-        assertThat(second.executeTrade(client.createSession())).isTrue();
+        assertThat(first.executeTrade(client.createSession(), createOrderId())).isTrue();
+        assertThat(second.executeTrade(client.createSession(), createOrderId())).isTrue();
 
         assertPlayer(first.buyer(), 0, 2);
     }
 
-    @Test
-    void delayedRefundDoesNotCloseTheEscrowOfTheNextBuyer() {
-        Session session = client.createSession();
-        Trade declined = createTrade(0, 1);
-        Trade next = new Trade(declined.id(), declined.seller(), createPlayer(1, 100, 0), ITEM, 100);
-        assertThat(declined.executeTrade(session)).isFalse();
-        assertThat(next.openEscrow(session)).isTrue();
-        assertThat(next.decideTrade(session)).isTrue();
 
-        declined.closeEscrow(session, false);
-        Trade.recoverTrades(session, next.seller());
 
-        assertPlayer(next.seller(), 100, 0);
-        assertPlayer(next.buyer(), 0, 1);
-    }
+@Test
+void delayedAttemptDoesNotCompleteARefusedTrade() throws IOException {
+Trade trade = createTrade(0, 1);
 
-    @Test
-    void delayedFirstStepDoesNotTakeAReturnedItem() throws IOException {
-        Trade trade = createTrade(0, 1);
-        try (RequestDelayProxy proxy = new RequestDelayProxy(trade::executeTrade)) {
-            assertThat(trade.executeTrade(client.createSession())).isFalse();
-            proxy.deliverRequest();
-        }
-        assertPlayer(trade.seller(), 0, 1);
-    }
+try (RequestDelayProxy proxy = new RequestDelayProxy(session -> trade.executeTrade(session, "order"))) {
+assertThat(trade.executeTrade(client.createSession(), "order")).isFalse();
+Receipts.grantReceipt(client.createSession(), trade.buyer(), "receipt of " + trade.buyer().id(), 100);
+proxy.deliverRequest();
+}
 
-    @Test
-    void delayedFirstStepDoesNotChargeForARefusedTrade() throws IOException {
-        Session session = client.createSession();
-        Trade trade = createTrade(100, 1);
-        Trade declined = new Trade(trade.id(), trade.seller(), createPlayer(1, 0, 0), ITEM, 100);
-        try (RequestDelayProxy proxy = new RequestDelayProxy(trade::executeTrade)) {
-            assertThat(declined.openEscrow(session)).isTrue();
-            assertThat(trade.executeTrade(session)).isFalse();
-            assertThat(declined.executeTrade(session)).isFalse();
-            proxy.deliverRequest();
-        }
-        Trade.recoverTrades(session, trade.seller());
-        assertPlayer(trade.buyer(), 100, 0);
+assertPlayer(trade.seller(), 0, 1);
+assertPlayer(trade.buyer(), 100, 0);
+assertThat(trade.executeTrade(client.createSession(), "next order")).isTrue();
+}
 
-        assertThat(trade.executeTrade(session))
-                .as("a new attempt on the free listing")
-                .isTrue();
-        assertPlayer(trade.buyer(), 0, 1);
-    }
+@Test
+void guildBankIsNeverOverdrawn() {
+List<Player> members = createPlayers(100);
+GuildBank bank = new GuildBank(members.getFirst().id());
+Queue<Player> depositors = new ConcurrentLinkedQueue<>(members);
+Queue<Player> withdrawers = new ConcurrentLinkedQueue<>(members);
 
-    @Test
-    void buyerDoesNotPayWithoutAnEscrow() {
-        Trade trade = createTrade(100, 1);
-        assertThat(trade.decideTrade(client.createSession())).isFalse();
-        assertPlayer(trade.buyer(), 100, 0);
-    }
+assertThat(runConcurrently(session -> bank.depositGold(session, depositors.remove(), 100, createOrderId()))).containsOnly(true);
+assertThat(bank.depositGold(client.createSession(), members.getFirst(), 1, createOrderId())).isFalse();
+runConcurrently(session -> bank.withdrawGold(session, withdrawers.remove(), 500, createOrderId()));
+
+assertThat(members.stream().map(ExamplesTest::readGold).filter(gold -> !gold.equals("0"))).containsExactly("500", "500");
+assertThat(client.createSession().executeCommand(Commands.getField(bank.getKey(), Player.GOLD_FIELD))).contains("200");
+}
 
     @Test
     void saveKeepsTheGoldOfReceiptsTradesAndPurchases() {
@@ -298,7 +264,7 @@ class ExamplesTest {
         assertThat(lock.acquireProfile(START_TIME)).contains(Map.of("gold", "0"));
 
         Receipts.grantReceipt(client.createSession(), player, "receipt of " + player.id(), 500);
-        trade.executeTrade(client.createSession());
+        trade.executeTrade(client.createSession(), createOrderId());
         Purchases.buyItem(client.createSession(), player, ITEM, 30);
         assertThat(lock.saveProfile(Map.of("gold", "7", "level", "2"), START_TIME))
                 .isTrue();
@@ -320,7 +286,11 @@ class ExamplesTest {
         assertThat(lock.acquireProfile(START_TIME)).contains(Map.of("gold", "0"));
     }
 
-    private static List<Player> createPlayers(long gold) {
+    private static String createOrderId() {
+return "order " + UUID.randomUUID();
+}
+
+private static List<Player> createPlayers(long gold) {
         return IntStream.range(0, SERVER_COUNT)
                 .mapToObj(index -> createPlayer(index % 2, gold, 0))
                 .toList();

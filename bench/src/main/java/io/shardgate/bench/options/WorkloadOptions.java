@@ -230,7 +230,11 @@ public final class WorkloadOptions {
         return generatorCount;
     }
 
-    public double getRate(double defaultRate) {
+    public double getZipfExponent(double defaultExponent) {
+return requireNonNullElse(zipfExponent, defaultExponent);
+}
+
+public double getRate(double defaultRate) {
         return requireNonNullElse(rate, defaultRate);
     }
 

@@ -12,7 +12,7 @@ import java.util.List;
 public interface Scenario extends AutoCloseable {
     String NAMES = "game, real-players, hot-shard, stale-routers, lag-spike, failover, balancer, wide, login-burst,"
             + " overload, scan-flood, batch-job, hash-churn, key-listing, mass-deletion,"
-            + " active-set or cold-shard";
+            + " trades, active-set or cold-shard";
 
     /** Runs before the options are checked and the dataset is created. */
     default void applyDefaults(WorkloadOptions options) {}
@@ -55,7 +55,8 @@ public interface Scenario extends AutoCloseable {
             case "hash-churn" -> new HashChurnScenario();
             case "key-listing" -> new KeyListingScenario();
             case "mass-deletion" -> new MassDeletionScenario();
-            case "active-set" -> new ActiveSetScenario();
+            case "trades" -> new TradesScenario();
+case "active-set" -> new ActiveSetScenario();
             case "cold-shard" -> new ColdShardScenario();
             default -> throw new IllegalArgumentException("scenario='" + name + "' must be " + NAMES);
         };

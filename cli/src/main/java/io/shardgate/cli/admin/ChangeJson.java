@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.commands.transaction.LoggedTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.cli.text.Output;
@@ -26,7 +27,12 @@ final class ChangeJson {
                 .put("sequence", write.sequence());
         json.putArray("requestIds")
                 .addAll(write.requestIds().stream().map(ChangeJson::formatBytes).toList());
-        json.putArray("changes")
+        LoggedTransaction transaction = write.transaction();
+if (transaction != null) {
+json.putObject("transaction").put("id", new String(transaction.attemptId(), UTF_8)).put("home", transaction.isHome())
+.putArray("otherKeys").addAll(transaction.otherKeys().stream().map(ChangeJson::formatBytes).toList());
+}
+json.putArray("changes")
                 .addAll(write.changes().stream().map(ChangeJson::formatChange).toList());
         return json;
     }

@@ -1,5 +1,6 @@
 package io.shardgate.server.history;
 
+import io.shardgate.commands.transaction.LoggedTransaction;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
@@ -53,8 +54,7 @@ public final class WriteDecoders {
                         shardId,
                         write.sequence(),
                         write.timeMillis(),
-                        LoggedRequestIds.listRequestIds(rowChanges),
-                        changes));
+                        LoggedRequestIds.listRequestIds(rowChanges), changes, LoggedTransaction.findTransaction(rowChanges)));
     }
 
     /** The current point's checkpoint may be from after the value's deletion, so the preceding point is searched too. */
