@@ -61,14 +61,16 @@ class BenchScenarioTest {
     }
 
     @Test
-void conservesGoldAndItemsInTrades() {
-JsonNode report = runBench("trades");
+    void conservesGoldAndItemsInTrades() {
+        JsonNode report = runBench("trades");
 
-assertThat(report.at("/checks/0/value").asLong()).isZero();
-assertThat(report.get("phases")).hasSize(8).allMatch(phase -> phase.at("/streams/0/failures/count").asLong() == 0);
-}
+        assertThat(report.at("/checks/0/value").asLong()).isZero();
+        assertThat(report.get("phases"))
+                .hasSize(8)
+                .allMatch(phase -> phase.at("/streams/0/failures/count").asLong() == 0);
+    }
 
-@Test
+    @Test
     void listsAPlayersKeysInOneCall() {
         assertThat(runBench("key-listing").at("/checks/0/value").asInt()).isEqualTo(1);
     }

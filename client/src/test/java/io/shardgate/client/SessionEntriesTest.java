@@ -1,9 +1,9 @@
 package io.shardgate.client;
 
-import java.util.stream.IntStream;
 import static io.shardgate.client.SessionEntries.MAX_IDLE_ENTRY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SessionEntriesTest {
@@ -23,20 +23,20 @@ class SessionEntriesTest {
     }
 
     @Test
-void sightOfATransactionInvalidatesOtherEntriesAndLateReplies() {
-completeCall(1, 10);
-completeCall(2, 10);
-int earlierCall = entries.beginCall();
+    void sightOfATransactionInvalidatesOtherEntriesAndLateReplies() {
+        completeCall(1, 10);
+        completeCall(2, 10);
+        int earlierCall = entries.beginCall();
 
-entries.invalidateOtherEntries(1);
-entries.raiseEntry(3, 10, earlierCall);
+        entries.invalidateOtherEntries(1);
+        entries.raiseEntry(3, 10, earlierCall);
 
-assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence)).containsExactly(10L, -1L, -1L);
-completeCall(3, 11);
-assertThat(entries.getSequence(3)).isEqualTo(11);
-}
+        assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence)).containsExactly(10L, -1L, -1L);
+        completeCall(3, 11);
+        assertThat(entries.getSequence(3)).isEqualTo(11);
+    }
 
-@Test
+    @Test
     void omitsAnInvalidatedEntryUntilALaterCallCompletes() {
         completeCall(3, 4);
         int earlierCall = entries.beginCall();

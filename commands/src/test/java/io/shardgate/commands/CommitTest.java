@@ -1,25 +1,27 @@
 package io.shardgate.commands;
 
-import io.shardgate.protocol.command.CommitDecision;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.SplittableRandom;
+
 import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.ChangeDecoder;
+import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.transaction.LoggedTransaction;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
-import io.shardgate.commands.keyspace.KeyChange;
-import java.util.List;
-import io.shardgate.commands.keyspace.ChangeDecoder;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import org.junit.jupiter.api.Test;
-import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.CommitCommands;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.shardgate.commands.transaction.LoggedTransaction;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.shardgate.protocol.command.CommitCommands.Attempt;
+import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.DataCommand;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The commands of two-phase commit, with the home's key {@code a} and the participant's keys of {@code b} in one shard. */
 class CommitTest {
     private final InMemoryShard shard = new InMemoryShard().useLimits(256, 256);
@@ -36,7 +38,8 @@ class CommitTest {
         List<KeyChange> changes = recordChanges();
 
         assertThat(prepare("HSET b field0 2", "DEL {b}:text")).startsWith("*1 *2 :1");
-        assertThat(shard.runRead(InMemoryShard.encodeArguments("HLEN", "b")).blockingLock()).isNotNull();
+        assertThat(shard.runRead(InMemoryShard.encodeArguments("HLEN", "b")).blockingLock())
+                .isNotNull();
         assertThat(resolve(CommitCommands.ABORT_SEQUENCE)).isEqualTo(":1");
 
         assertThat(shard.runTxn(reads)).isEqualTo(expected);
@@ -56,7 +59,8 @@ class CommitTest {
             assertThat(hash.isWhole()).isFalse();
             assertThat(hash.fields()).singleElement().matches(field -> Arrays.equals(field.value(), encodeText("3")));
         });
-        assertThat(LoggedTransaction.findTransaction(shard.lastEntry).otherKeys()).containsExactly(encodeText("a"));
+        assertThat(LoggedTransaction.findTransaction(shard.lastEntry).otherKeys())
+                .containsExactly(encodeText("a"));
     }
 
     @Test
@@ -94,11 +98,13 @@ class CommitTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void queriedAttemptNeverCommits(int elapsedRetentionCount) {
-        assertThat(runCommand(CommitCommands.createQuery(attempt.homeKey(), attempt.attemptId()))).isEqualTo("_");
+        assertThat(runCommand(CommitCommands.createQuery(attempt.homeKey(), attempt.attemptId())))
+                .isEqualTo("_");
         shard.timeMillis += elapsedRetentionCount * InMemoryShard.RETENTION_MILLIS;
         shard.expireRequestIds();
 
-        assertThat(runCommand(createDecide(attempt, "*2\r\n:1\r\n*1\r\n:1\r\n"))).startsWith("-TXNRETRY");
+        assertThat(runCommand(createDecide(attempt, "*2\r\n:1\r\n*1\r\n:1\r\n")))
+                .startsWith("-TXNRETRY");
         assertThat(shard.runLine("GET a")).isEqualTo("_");
     }
 
@@ -108,12 +114,14 @@ class CommitTest {
 
         assertThat(runCommand(createDecide(attempt, vote))).isEqualTo("*1 *2 :1 *3 :1 :5 :2");
         assertThat(runCommand(createDecide(attempt, vote))).isEqualTo("*1 *2 :1 *3 :1 :5 :2");
-        assertThat(runCommand(createDecide(createAttempt(2), "-TXNABORT 0 ERR\r\n"))).isEqualTo("*2 :1 *3 :1 :5 :2");
+        assertThat(runCommand(createDecide(createAttempt(2), "-TXNABORT 0 ERR\r\n")))
+                .isEqualTo("*2 :1 *3 :1 :5 :2");
     }
 
     @Test
     void failedVoteNamesItsStepAndUndoesTheHome() {
-        assertThat(runCommand(createDecide(attempt, "-TXNABORT 0 WRONGTYPE text\r\n"))).isEqualTo("-TXNABORT 1 WRONGTYPE text");
+        assertThat(runCommand(createDecide(attempt, "-TXNABORT 0 WRONGTYPE text\r\n")))
+                .isEqualTo("-TXNABORT 1 WRONGTYPE text");
 
         assertThat(shard.runLine("GET a")).isEqualTo("_");
         assertThat(shard.countRows("X")).isZero();
@@ -126,7 +134,8 @@ class CommitTest {
         DataCommand decide = createDecide(attempt, "*2\r\n:1\r\n*1\r\n:1\r\n");
         WriteRequest request = new WriteRequest(encodeText("id"), decide.arguments());
         TimeBounds time = TimeBounds.createExact(shard.timeMillis);
-        assertThat(shard.engine.executeWrite(shard, request, time).blockingLock()).isNotNull();
+        assertThat(shard.engine.executeWrite(shard, request, time).blockingLock())
+                .isNotNull();
 
         request.enableYielding();
         shard.applyEntry(shard.engine.executeWrite(shard, request, time).changes());
@@ -151,7 +160,8 @@ class CommitTest {
     }
 
     private String runCommand(DataCommand command) {
-        return InMemoryShard.formatReply(shard.runWrite(encodeText("id"), command.arguments()).reply());
+        return InMemoryShard.formatReply(
+                shard.runWrite(encodeText("id"), command.arguments()).reply());
     }
 
     private static DataCommand createDecide(Attempt decidedAttempt, String vote) {
@@ -165,7 +175,11 @@ class CommitTest {
     }
 
     private static Attempt createAttempt(int priority) {
-        return new Attempt(RequestIds.generateUuidV7(InMemoryShard.START_MILLIS, new SplittableRandom(-1 - priority)), encodeText("a"), priority, 250);
+        return new Attempt(
+                RequestIds.generateUuidV7(InMemoryShard.START_MILLIS, new SplittableRandom(-1 - priority)),
+                encodeText("a"),
+                priority,
+                250);
     }
 
     private static DataCommand parseTxn(String... steps) {

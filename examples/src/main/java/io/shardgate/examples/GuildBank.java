@@ -1,10 +1,12 @@
 package io.shardgate.examples;
 
 import static io.shardgate.examples.Player.GOLD_FIELD;
-import io.shardgate.client.Transaction.Comparison;
-import io.shardgate.client.Transaction;
+
 import io.shardgate.client.Commands;
 import io.shardgate.client.Session;
+import io.shardgate.client.Transaction;
+import io.shardgate.client.Transaction.Comparison;
+
 /** Gold that the members of a guild share. Each call takes effect at most once for its {@code orderId}, a request ID. */
 public record GuildBank(String guildId) {
     public String getKey() {

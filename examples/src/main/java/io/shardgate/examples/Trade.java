@@ -1,10 +1,12 @@
 package io.shardgate.examples;
 
 import static io.shardgate.examples.Player.GOLD_FIELD;
-import io.shardgate.client.Transaction.Comparison;
-import io.shardgate.client.Transaction;
+
 import io.shardgate.client.Commands;
 import io.shardgate.client.Session;
+import io.shardgate.client.Transaction;
+import io.shardgate.client.Transaction.Comparison;
+
 /**
  * Sells one item for gold in one transaction, wherever the two players are.
  *

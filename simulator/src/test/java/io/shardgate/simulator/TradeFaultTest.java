@@ -1,9 +1,9 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.DataMessage.DataReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.TransactionStatus;
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.Reply;
@@ -55,16 +55,19 @@ class TradeFaultTest extends TradeFixture {
     }
 
     @Test
-void tradeWhoseDecisionIsUnansweredStillCommits() {
-List<StorageHost> home = scenario.cluster.getGroupHosts(0);
-scenario.network.dropMessages(Scenario.hasType(DataReply.class).and(Scenario.hasReceiver(scenario.router)).and(envelope -> home.contains(envelope.sender())));
+    void tradeWhoseDecisionIsUnansweredStillCommits() {
+        List<StorageHost> home = scenario.cluster.getGroupHosts(0);
+        scenario.network.dropMessages(Scenario.hasType(DataReply.class)
+                .and(Scenario.hasReceiver(scenario.router))
+                .and(envelope -> home.contains(envelope.sender())));
 
-assertThat(scenario.runCall("sale", formatTrade().split(" ", -1)).getText()).startsWith("TIMEOUT");
+        assertThat(scenario.runCall("sale", formatTrade().split(" ", -1)).getText())
+                .startsWith("TIMEOUT");
 
-assertTraded(true);
-}
+        assertTraded(true);
+    }
 
-@Test
+    @Test
     void resolutionSurvivesTheMovesOfBothShards() {
         Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
         assertThat(runLine(formatTrade())).hasToString(COMMITTED);

@@ -1,12 +1,12 @@
 package io.shardgate.acceptance.examples;
 
-import io.shardgate.examples.GuildBank;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.client.Commands;
 import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
 import io.shardgate.client.ShardgateException;
+import io.shardgate.examples.GuildBank;
 import io.shardgate.examples.Player;
 import io.shardgate.examples.Purchases;
 import io.shardgate.examples.Receipts;
@@ -53,7 +53,7 @@ class CombinedExamplesTest {
     private final Set<String> paidOrderIds = ConcurrentHashMap.newKeySet();
     private final Queue<Consumer<Session>> interruptedOperations = new ConcurrentLinkedQueue<>();
     private final GuildBank bank = new GuildBank("combined");
-private final AtomicLong clockSeconds = new AtomicLong();
+    private final AtomicLong clockSeconds = new AtomicLong();
 
     @Test
     void conservesGoldAndItemsThroughCrashes() {
@@ -66,7 +66,7 @@ private final AtomicLong clockSeconds = new AtomicLong();
                         () -> runCrashingServer(new Random(seed)), Thread::startVirtualThread))
                 .toList()
                 .forEach(CompletableFuture::join);
-        
+
         interruptedOperations.forEach(operation -> operation.accept(session));
 
         assertThat(interruptedOperations).hasSize(SERVER_COUNT * CRASHES_PER_SERVER);
@@ -129,8 +129,8 @@ private final AtomicLong clockSeconds = new AtomicLong();
                 session -> Purchases.buyItem(session, player, POTION, POTION_PRICE, orderId)
                         .ifPresent(_ -> paidOrderIds.add(orderId));
             case 2 -> session -> trade.executeTrade(session, orderId);
-case 3 -> session -> bank.depositGold(session, player, POTION_PRICE, orderId);
-case 4 -> session -> bank.withdrawGold(session, player, POTION_PRICE, orderId);
+            case 3 -> session -> bank.depositGold(session, player, POTION_PRICE, orderId);
+            case 4 -> session -> bank.withdrawGold(session, player, POTION_PRICE, orderId);
             default -> session -> playWithLock(session, player, goldChange);
         };
     }

@@ -1,8 +1,5 @@
 package io.shardgate.acceptance.examples;
 
-import io.shardgate.examples.GuildBank;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.UUID;
 import static io.shardgate.examples.SessionLock.LEASE_DURATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +12,7 @@ import io.shardgate.client.Commands;
 import io.shardgate.client.OutcomeUnknownException;
 import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
+import io.shardgate.examples.GuildBank;
 import io.shardgate.examples.Player;
 import io.shardgate.examples.Purchases;
 import io.shardgate.examples.Receipts;
@@ -31,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -39,7 +38,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each new session stands for a game server that knows nothing of the earlier ones. */
 class ExamplesTest {
@@ -140,25 +139,30 @@ class ExamplesTest {
         assertThat(first.acquireProfile(saveTime)).contains(Map.of("gold", "30"));
     }
 
-@ParameterizedTest
-@ValueSource(longs = {99, 100})
-void repeatedTradeKeepsItsFirstResult(long buyerGold) {
-Trade trade = createTrade(buyerGold, 2);
-boolean expectsPayment = buyerGold >= trade.price();
-assertThat(trade.executeTrade(client.createSession(), "order")).isEqualTo(expectsPayment);
+    @ParameterizedTest
+    @ValueSource(longs = {99, 100})
+    void repeatedTradeKeepsItsFirstResult(long buyerGold) {
+        Trade trade = createTrade(buyerGold, 2);
+        boolean expectsPayment = buyerGold >= trade.price();
+        assertThat(trade.executeTrade(client.createSession(), "order")).isEqualTo(expectsPayment);
 
-Receipts.grantReceipt(client.createSession(), trade.buyer(), "receipt of " + trade.buyer().id(), 1000);
+        Receipts.grantReceipt(
+                client.createSession(),
+                trade.buyer(),
+                "receipt of " + trade.buyer().id(),
+                1000);
 
-assertThat(trade.executeTrade(client.createSession(), "order")).isEqualTo(expectsPayment);
-assertPlayer(trade.seller(), expectsPayment ? 100 : 0, expectsPayment ? 1 : 2);
-assertPlayer(trade.buyer(), 1000 + (expectsPayment ? 0 : buyerGold), expectsPayment ? 1 : 0);
-}
+        assertThat(trade.executeTrade(client.createSession(), "order")).isEqualTo(expectsPayment);
+        assertPlayer(trade.seller(), expectsPayment ? 100 : 0, expectsPayment ? 1 : 2);
+        assertPlayer(trade.buyer(), 1000 + (expectsPayment ? 0 : buyerGold), expectsPayment ? 1 : 0);
+    }
 
     @Test
     void executesConcurrentlyRepeatedTradeOnce() {
         Trade trade = createTrade(1000, 5);
 
-        assertThat(runConcurrently(session -> trade.executeTrade(session, createOrderId()))).containsOnly(true);
+        assertThat(runConcurrently(session -> trade.executeTrade(session, createOrderId())))
+                .containsOnly(true);
 
         assertPlayer(trade.seller(), 100, 4);
         assertPlayer(trade.buyer(), 900, 1);
@@ -205,8 +209,8 @@ assertPlayer(trade.buyer(), 1000 + (expectsPayment ? 0 : buyerGold), expectsPaym
         List<Player> buyers = createPlayers(100);
         Queue<Player> waitingBuyers = new ConcurrentLinkedQueue<>(buyers);
 
-        assertThat(runConcurrently(session ->
-                        new Trade("listing", seller, waitingBuyers.remove(), ITEM, 100).executeTrade(session, createOrderId())))
+        assertThat(runConcurrently(session -> new Trade("listing", seller, waitingBuyers.remove(), ITEM, 100)
+                        .executeTrade(session, createOrderId())))
                 .containsOnlyOnce(true);
 
         assertPlayer(seller, 100, 0);
@@ -224,37 +228,43 @@ assertPlayer(trade.buyer(), 1000 + (expectsPayment ? 0 : buyerGold), expectsPaym
         assertPlayer(first.buyer(), 0, 2);
     }
 
+    @Test
+    void delayedAttemptDoesNotCompleteARefusedTrade() throws IOException {
+        Trade trade = createTrade(0, 1);
 
+        try (RequestDelayProxy proxy = new RequestDelayProxy(session -> trade.executeTrade(session, "order"))) {
+            assertThat(trade.executeTrade(client.createSession(), "order")).isFalse();
+            Receipts.grantReceipt(
+                    client.createSession(),
+                    trade.buyer(),
+                    "receipt of " + trade.buyer().id(),
+                    100);
+            proxy.deliverRequest();
+        }
 
-@Test
-void delayedAttemptDoesNotCompleteARefusedTrade() throws IOException {
-Trade trade = createTrade(0, 1);
+        assertPlayer(trade.seller(), 0, 1);
+        assertPlayer(trade.buyer(), 100, 0);
+        assertThat(trade.executeTrade(client.createSession(), "next order")).isTrue();
+    }
 
-try (RequestDelayProxy proxy = new RequestDelayProxy(session -> trade.executeTrade(session, "order"))) {
-assertThat(trade.executeTrade(client.createSession(), "order")).isFalse();
-Receipts.grantReceipt(client.createSession(), trade.buyer(), "receipt of " + trade.buyer().id(), 100);
-proxy.deliverRequest();
-}
+    @Test
+    void guildBankIsNeverOverdrawn() {
+        List<Player> members = createPlayers(100);
+        GuildBank bank = new GuildBank(members.getFirst().id());
+        Queue<Player> depositors = new ConcurrentLinkedQueue<>(members);
+        Queue<Player> withdrawers = new ConcurrentLinkedQueue<>(members);
 
-assertPlayer(trade.seller(), 0, 1);
-assertPlayer(trade.buyer(), 100, 0);
-assertThat(trade.executeTrade(client.createSession(), "next order")).isTrue();
-}
+        assertThat(runConcurrently(session -> bank.depositGold(session, depositors.remove(), 100, createOrderId())))
+                .containsOnly(true);
+        assertThat(bank.depositGold(client.createSession(), members.getFirst(), 1, createOrderId()))
+                .isFalse();
+        runConcurrently(session -> bank.withdrawGold(session, withdrawers.remove(), 500, createOrderId()));
 
-@Test
-void guildBankIsNeverOverdrawn() {
-List<Player> members = createPlayers(100);
-GuildBank bank = new GuildBank(members.getFirst().id());
-Queue<Player> depositors = new ConcurrentLinkedQueue<>(members);
-Queue<Player> withdrawers = new ConcurrentLinkedQueue<>(members);
-
-assertThat(runConcurrently(session -> bank.depositGold(session, depositors.remove(), 100, createOrderId()))).containsOnly(true);
-assertThat(bank.depositGold(client.createSession(), members.getFirst(), 1, createOrderId())).isFalse();
-runConcurrently(session -> bank.withdrawGold(session, withdrawers.remove(), 500, createOrderId()));
-
-assertThat(members.stream().map(ExamplesTest::readGold).filter(gold -> !gold.equals("0"))).containsExactly("500", "500");
-assertThat(client.createSession().executeCommand(Commands.getField(bank.getKey(), Player.GOLD_FIELD))).contains("200");
-}
+        assertThat(members.stream().map(ExamplesTest::readGold).filter(gold -> !gold.equals("0")))
+                .containsExactly("500", "500");
+        assertThat(client.createSession().executeCommand(Commands.getField(bank.getKey(), Player.GOLD_FIELD)))
+                .contains("200");
+    }
 
     @Test
     void saveKeepsTheGoldOfReceiptsTradesAndPurchases() {
@@ -287,10 +297,10 @@ assertThat(client.createSession().executeCommand(Commands.getField(bank.getKey()
     }
 
     private static String createOrderId() {
-return "order " + UUID.randomUUID();
-}
+        return "order " + UUID.randomUUID();
+    }
 
-private static List<Player> createPlayers(long gold) {
+    private static List<Player> createPlayers(long gold) {
         return IntStream.range(0, SERVER_COUNT)
                 .mapToObj(index -> createPlayer(index % 2, gold, 0))
                 .toList();

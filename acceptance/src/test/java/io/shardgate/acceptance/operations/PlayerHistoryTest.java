@@ -48,13 +48,17 @@ class PlayerHistoryTest {
             jedis.sendCommand(
                     () -> "SESSION".getBytes(UTF_8), "NEW", "REQID", "trade-9", "HDEL", INVENTORY_KEY, "sword");
             jedis.del(SAVE_KEY);
-            jedis.sendCommand(() -> "TXN".getBytes(UTF_8), "3 SET {@eu:bob}:sword 1 3 SET later:{@eu:ann} 1".split(" ", -1));
-assertThat(jedis.get("later:{@eu:ann}")).isEqualTo("1");
+            jedis.sendCommand(
+                    () -> "TXN".getBytes(UTF_8), "3 SET {@eu:bob}:sword 1 3 SET later:{@eu:ann} 1".split(" ", -1));
+            assertThat(jedis.get("later:{@eu:ann}")).isEqualTo("1");
             waitForRestorePoint(cluster);
 
             List<JsonNode> lines = listChanges(url);
             assertThat(lines)
-                    .hasSize(6).filteredOn(line -> line.at("/transaction/home").asBoolean(true)).hasSize(5).allMatch(line ->
+                    .hasSize(6)
+                    .filteredOn(line -> line.at("/transaction/home").asBoolean(true))
+                    .hasSize(5)
+                    .allMatch(line ->
                             line.get("requestIds").get(0).asString().matches("trade-9|[0-9a-f-]{14}7[0-9a-f-]{21}"));
             assertThat(lines)
                     .anyMatch(line -> line.at("/changes/0/value/base64")
@@ -74,7 +78,10 @@ assertThat(jedis.get("later:{@eu:ann}")).isEqualTo("1");
                     .parseJson();
             assertThat(preview.get("changes")).hasSize(3);
             assertThat(preview.get("laterWrites")).hasSize(3);
-assertThat(preview.get("laterTrades")).singleElement().asString().contains("\"otherKeys\":[\"{@eu:bob}:sword\"]");
+            assertThat(preview.get("laterTrades"))
+                    .singleElement()
+                    .asString()
+                    .contains("\"otherKeys\":[\"{@eu:bob}:sword\"]");
             assertThat(jedis.hexists(INVENTORY_KEY, "sword")).isFalse();
             try (RunningCommand feed = RunningCommand.startShardgate(
                     "changes",

@@ -1,24 +1,25 @@
 package io.shardgate.bench.load;
 
+import io.shardgate.client.Command;
+import io.shardgate.client.Commands;
+import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
-import java.util.function.Supplier;
-import java.time.Duration;
+import io.shardgate.client.Transaction;
 import java.io.IOException;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntFunction;
+import java.time.Duration;
 import java.util.HexFormat;
-import java.util.stream.Stream;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import io.shardgate.client.Transaction;
-import io.shardgate.client.Commands;
-import io.shardgate.client.Command;
-import io.shardgate.client.Session;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Purchases, reads and trades of players with their own sessions. A purchase creates an item for its gold, and a trade conserves both. */
 public final class TradeLoad {
     private static final long INITIAL_COUNT = 1_000_000;
@@ -26,7 +27,8 @@ public final class TradeLoad {
     private static final String GOLD = "gold";
     private static final String ITEM = "sword";
 
-    private final String keyPrefix = "{" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()) + ":";
+    private final String keyPrefix =
+            "{" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()) + ":";
     private final List<Session> sessions;
     private final ZipfSampler sampler;
     private final LoadContext context;
@@ -41,15 +43,20 @@ public final class TradeLoad {
             throw new IllegalArgumentException("trades need --players of at least 3, not " + playerCount);
         }
         this.context = context;
-        sessions = Stream.generate(client::createSession).limit(playerCount + 1L).toList();
+        sessions =
+                Stream.generate(client::createSession).limit(playerCount + 1L).toList();
         sampler = new ZipfSampler(playerCount, zipfExponent);
     }
 
     public void createPlayers(BlockingRequests requests) throws IOException, InterruptedException {
-        requests.runTasks("create the traders", sessions.size(), index -> sessions.get(index).executeCommand(new Transaction()
-                .addCommand(Commands.incrementField(getProfileKey(index), GOLD, INITIAL_COUNT))
-                .addCommand(Commands.incrementField(getInventoryKey(index), ITEM, INITIAL_COUNT))
-                .buildCommand()));
+        requests.runTasks(
+                "create the traders",
+                sessions.size(),
+                index -> sessions.get(index)
+                        .executeCommand(new Transaction()
+                                .addCommand(Commands.incrementField(getProfileKey(index), GOLD, INITIAL_COUNT))
+                                .addCommand(Commands.incrementField(getInventoryKey(index), ITEM, INITIAL_COUNT))
+                                .buildCommand()));
     }
 
     /** Returns a read, or with {@code writeShare} a write, of which {@code tradeShare} are trades. */
@@ -80,11 +87,14 @@ public final class TradeLoad {
     }
 
     /** Starts operations as a Poisson process, and measures each from its intended start. */
-    public void runOpenLoop(double rate, Duration duration, Supplier<Operation> operations, Measurements measurements) throws InterruptedException {
+    public void runOpenLoop(double rate, Duration duration, Supplier<Operation> operations, Measurements measurements)
+            throws InterruptedException {
         Semaphore completions = new Semaphore(0);
         int startedCount = 0;
         long endNanos = System.nanoTime() + duration.toNanos();
-        for (long dueNanos = System.nanoTime(); dueNanos - endNanos < 0; dueNanos += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate)) {
+        for (long dueNanos = System.nanoTime();
+                dueNanos - endNanos < 0;
+                dueNanos += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / rate)) {
             while (dueNanos - System.nanoTime() > 0) {
                 LockSupport.parkNanos(dueNanos - System.nanoTime());
             }
@@ -95,8 +105,11 @@ public final class TradeLoad {
     }
 
     /** Runs {@code loopCount} loops of consecutive operations. {@code operations} gets the index of the loop. */
-    public void runClosedLoops(int loopCount, Duration duration, IntFunction<Operation> operations, Measurements measurements) throws InterruptedException {
-        BlockingQueue<Integer> idleIndexes = new LinkedBlockingQueue<>(IntStream.range(0, loopCount).boxed().toList());
+    public void runClosedLoops(
+            int loopCount, Duration duration, IntFunction<Operation> operations, Measurements measurements)
+            throws InterruptedException {
+        BlockingQueue<Integer> idleIndexes =
+                new LinkedBlockingQueue<>(IntStream.range(0, loopCount).boxed().toList());
         long endNanos = System.nanoTime() + duration.toNanos();
         for (int runningCount = loopCount; runningCount > 0; ) {
             int index = idleIndexes.take();
@@ -116,11 +129,14 @@ public final class TradeLoad {
             goldChange.add(readCount(index, getProfileKey(index), GOLD) - INITIAL_COUNT);
             itemChange.add(readCount(index, getInventoryKey(index), ITEM) - INITIAL_COUNT);
         });
-        return Math.abs(goldChange.sum() + PRICE * purchaseCount.sum()) + Math.abs(itemChange.sum() - purchaseCount.sum());
+        return Math.abs(goldChange.sum() + PRICE * purchaseCount.sum())
+                + Math.abs(itemChange.sum() - purchaseCount.sum());
     }
 
     private long readCount(int playerIndex, String key, String field) {
-        return Long.parseLong(sessions.get(playerIndex).executeCommand(Commands.getField(key, field).withFreshRead()).orElse("0"));
+        return Long.parseLong(sessions.get(playerIndex)
+                .executeCommand(Commands.getField(key, field).withFreshRead())
+                .orElse("0"));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The action records a failure.
@@ -130,12 +146,14 @@ public final class TradeLoad {
             context.answerCount.increment();
             synchronized (measurements) {
                 if (failure == null) {
-                    Measurements.recordNanos(operation.isWrite ? measurements.writeMicros : measurements.readMicros, latencyNanos);
+                    Measurements.recordNanos(
+                            operation.isWrite ? measurements.writeMicros : measurements.readMicros, latencyNanos);
                 } else {
                     context.errorCount.increment();
                     Measurements.recordNanos(measurements.failureMicros, latencyNanos);
                     measurements.errorCounts.merge(failure.getClass().getSimpleName(), 1L, Long::sum);
-                    measurements.errorExamples.putIfAbsent(failure.getClass().getSimpleName(), String.valueOf(failure.getMessage()));
+                    measurements.errorExamples.putIfAbsent(
+                            failure.getClass().getSimpleName(), String.valueOf(failure.getMessage()));
                 }
             }
             callback.run();

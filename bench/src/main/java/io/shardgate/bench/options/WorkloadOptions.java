@@ -231,10 +231,10 @@ public final class WorkloadOptions {
     }
 
     public double getZipfExponent(double defaultExponent) {
-return requireNonNullElse(zipfExponent, defaultExponent);
-}
+        return requireNonNullElse(zipfExponent, defaultExponent);
+    }
 
-public double getRate(double defaultRate) {
+    public double getRate(double defaultRate) {
         return requireNonNullElse(rate, defaultRate);
     }
 

@@ -56,7 +56,7 @@ public interface Scenario extends AutoCloseable {
             case "key-listing" -> new KeyListingScenario();
             case "mass-deletion" -> new MassDeletionScenario();
             case "trades" -> new TradesScenario();
-case "active-set" -> new ActiveSetScenario();
+            case "active-set" -> new ActiveSetScenario();
             case "cold-shard" -> new ColdShardScenario();
             default -> throw new IllegalArgumentException("scenario='" + name + "' must be " + NAMES);
         };

@@ -1,22 +1,24 @@
 package io.shardgate.bench.scenario;
 
-import io.shardgate.bench.load.TradeLoad;
-import io.shardgate.bench.report.PhaseReport;
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.Map;
-import io.shardgate.bench.report.BenchReport;
-import java.util.List;
-import io.shardgate.bench.report.Check;
+
 import io.shardgate.bench.load.LoadStream;
-import java.util.Objects;
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.Measurements;
-import java.util.function.Function;
+import io.shardgate.bench.load.TradeLoad;
+import io.shardgate.bench.options.WorkloadOptions;
+import io.shardgate.bench.report.BenchReport;
+import io.shardgate.bench.report.Check;
+import io.shardgate.bench.report.PhaseReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
 /** Compares trades between two players with purchases, and then lets many players trade with one guild bank. */
 final class TradesScenario implements Scenario {
     private static final String STREAM = "traders";
@@ -44,7 +46,11 @@ final class TradesScenario implements Scenario {
     public void runPhases(BenchRun run) throws IOException, InterruptedException {
         WorkloadOptions options = run.workloadOptions;
         int playerCount = options.getPlayerCount(100_000);
-        TradeLoad load = new TradeLoad(run.getContext(), ClientCalls.requireJavaClient(run).getClient(), playerCount, options.getZipfExponent(0.6));
+        TradeLoad load = new TradeLoad(
+                run.getContext(),
+                ClientCalls.requireJavaClient(run).getClient(),
+                playerCount,
+                options.getZipfExponent(0.6));
         double rate = options.getRate(GameScenario.DEFAULT_RATE);
         Duration duration = options.getDuration();
         int loopCount = Math.clamp(playerCount / 100, 1, SATURATING_LOOP_COUNT);
@@ -53,12 +59,22 @@ final class TradesScenario implements Scenario {
 
         load.runClosedLoops(loopCount, duration, _ -> load.createOperation(1, 0), beginPhase(run, "peak purchases"));
         load.runClosedLoops(loopCount, duration, _ -> load.createOperation(1, 1), beginPhase(run, "peak trades"));
-        load.runClosedLoops(loopCount, duration, _ -> load.createOperation(WRITE_SHARE, 0), beginPhase(run, "peak mix"));
-        load.runClosedLoops(loopCount, duration, _ -> load.createOperation(WRITE_SHARE, 0.05), beginPhase(run, "peak mix, trades"));
+        load.runClosedLoops(
+                loopCount, duration, _ -> load.createOperation(WRITE_SHARE, 0), beginPhase(run, "peak mix"));
+        load.runClosedLoops(
+                loopCount, duration, _ -> load.createOperation(WRITE_SHARE, 0.05), beginPhase(run, "peak mix, trades"));
         load.runOpenLoop(rate, duration, () -> load.createOperation(1, 0), beginPhase(run, "purchases"));
         load.runOpenLoop(rate, duration, () -> load.createOperation(1, 1), beginPhase(run, "trades"));
-        load.runClosedLoops(GUILD_MEMBER_COUNT, duration, index -> load.createBankTrade(index, true), beginPhase(run, "bank first"));
-        load.runClosedLoops(GUILD_MEMBER_COUNT, duration, index -> load.createBankTrade(index, false), beginPhase(run, "bank second"));
+        load.runClosedLoops(
+                GUILD_MEMBER_COUNT,
+                duration,
+                index -> load.createBankTrade(index, true),
+                beginPhase(run, "bank first"));
+        load.runClosedLoops(
+                GUILD_MEMBER_COUNT,
+                duration,
+                index -> load.createBankTrade(index, false),
+                beginPhase(run, "bank second"));
         if (run.scenarioOptions.hasMoves()) {
             runWithMoves(run, "purchases, moves", load, rate, 0);
             runWithMoves(run, "trades, moves", load, rate, 1);
@@ -69,15 +85,31 @@ final class TradesScenario implements Scenario {
 
     @Override
     public List<Check> evaluateChecks(BenchRun run, BenchReport report) {
-        Map<String, PhaseReport> phases = report.phases().stream().collect(Collectors.toMap(PhaseReport::name, phase -> phase));
+        Map<String, PhaseReport> phases =
+                report.phases().stream().collect(Collectors.toMap(PhaseReport::name, phase -> phase));
         Function<String, PhaseReport> finder = name -> requireNonNull(phases.get(name));
         report.phases().forEach(phase -> OperationCosts.addFigures(phase, run.figures));
         return List.of(
                 Check.createRequirement("gold and items that appeared or vanished", (double) imbalance, 0),
-                Check.createTarget("median trade / purchase",
-                        Check.computeRatio(finder.apply("trades").findStream(STREAM).writes().p50Millis(), finder.apply("purchases").findStream(STREAM).writes().p50Millis()), 2.5),
-                Check.createTarget("CPU of a trade / purchase", computeCostRatio(finder.apply("peak trades"), finder.apply("peak purchases")), 6),
-                Check.createTarget("CPU of the mix with 5% trades / without", computeCostRatio(finder.apply("peak mix, trades"), finder.apply("peak mix")), 1.1));
+                Check.createTarget(
+                        "median trade / purchase",
+                        Check.computeRatio(
+                                finder.apply("trades")
+                                        .findStream(STREAM)
+                                        .writes()
+                                        .p50Millis(),
+                                finder.apply("purchases")
+                                        .findStream(STREAM)
+                                        .writes()
+                                        .p50Millis()),
+                        2.5),
+                Check.createTarget(
+                        "CPU of a trade / purchase",
+                        computeCostRatio(finder.apply("peak trades"), finder.apply("peak purchases")),
+                        6),
+                Check.createTarget(
+                        "CPU of the mix with 5% trades / without",
+                        computeCostRatio(finder.apply("peak mix, trades"), finder.apply("peak mix")), 1.1));
     }
 
     private static double computeCostRatio(PhaseReport phase, PhaseReport baseline) {
@@ -86,7 +118,8 @@ final class TradesScenario implements Scenario {
                 Objects.requireNonNullElse(phase.servers().operationsPerCoreSecond(), 0.0));
     }
 
-    private static void runWithMoves(BenchRun run, String phaseName, TradeLoad load, double rate, double tradeShare) throws IOException, InterruptedException {
+    private static void runWithMoves(BenchRun run, String phaseName, TradeLoad load, double rate, double tradeShare)
+            throws IOException, InterruptedException {
         Duration duration = run.workloadOptions.getDuration();
         Measurements measurements = beginPhase(run, phaseName);
         FutureTask<Boolean> task = new FutureTask<>(() -> {

@@ -1,11 +1,11 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.commands.transaction.LoggedTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.cli.text.Output;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.commands.keyspace.KeyHead;
+import io.shardgate.commands.transaction.LoggedTransaction;
 import io.shardgate.core.row.Field;
 import io.shardgate.server.history.DecodedWrite;
 import java.util.Arrays;
@@ -28,11 +28,16 @@ final class ChangeJson {
         json.putArray("requestIds")
                 .addAll(write.requestIds().stream().map(ChangeJson::formatBytes).toList());
         LoggedTransaction transaction = write.transaction();
-if (transaction != null) {
-json.putObject("transaction").put("id", new String(transaction.attemptId(), UTF_8)).put("home", transaction.isHome())
-.putArray("otherKeys").addAll(transaction.otherKeys().stream().map(ChangeJson::formatBytes).toList());
-}
-json.putArray("changes")
+        if (transaction != null) {
+            json.putObject("transaction")
+                    .put("id", new String(transaction.attemptId(), UTF_8))
+                    .put("home", transaction.isHome())
+                    .putArray("otherKeys")
+                    .addAll(transaction.otherKeys().stream()
+                            .map(ChangeJson::formatBytes)
+                            .toList());
+        }
+        json.putArray("changes")
                 .addAll(write.changes().stream().map(ChangeJson::formatChange).toList());
         return json;
     }

@@ -73,13 +73,13 @@ final class TagRestore {
         ObjectNode json =
                 Output.createObject().put("restoreTime", time.toString()).put("laterWriteCount", 0);
         ArrayNode laterWrites = json.putArray("laterWrites");
-ArrayNode laterTrades = json.putArray("laterTrades");
+        ArrayNode laterTrades = json.putArray("laterTrades");
         List<KeyChange> values = TagHistory.readKeys(archive, tag, time, write -> {
             json.put("laterWriteCount", json.get("laterWriteCount").asLong() + 1);
             if (write.transaction() != null) {
-laterTrades.add(ChangeJson.formatWrite(write));
-}
-if (laterWrites.size() < MAX_LISTED_WRITE_COUNT) {
+                laterTrades.add(ChangeJson.formatWrite(write));
+            }
+            if (laterWrites.size() < MAX_LISTED_WRITE_COUNT) {
                 laterWrites.add(ChangeJson.formatWrite(write));
             }
         });
@@ -92,7 +92,9 @@ if (laterWrites.size() < MAX_LISTED_WRITE_COUNT) {
                 (isDryRun ? "Would change " : "Changed ") + changes.size() + " keys" + formatLines(json.get("changes"))
                         + "\nThe archive has " + json.get("laterWriteCount")
                         + " later writes of this tag." + formatLines(laterWrites)
-+ "\nOf those, " + laterTrades.size() + " are trades with other slots. Undoing one side of a trade duplicates or destroys its item." + formatLines(laterTrades));
+                        + "\nOf those, " + laterTrades.size()
+                        + " are trades with other slots. Undoing one side of a trade duplicates or destroys its item."
+                        + formatLines(laterTrades));
     }
 
     private List<KeyChange> writeValues(ClientSettings settings, HashTag tag, List<KeyChange> values)

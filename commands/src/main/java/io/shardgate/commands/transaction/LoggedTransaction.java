@@ -1,10 +1,11 @@
 package io.shardgate.commands.transaction;
 
-import org.jspecify.annotations.Nullable;
 import io.shardgate.core.row.RowChange;
-import java.util.List;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.CommitDecision;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The transaction on several slots of which a log entry applies one part.
  *
@@ -15,12 +16,16 @@ public record LoggedTransaction(byte[] attemptId, boolean isHome, List<byte[]> o
     /** {@code changes} are those of an entry that changes keys. */
     public static @Nullable LoggedTransaction findTransaction(List<RowChange> changes) {
         for (RowChange change : changes) {
-            if (change.key()[0] == RowTables.TRANSACTIONS && TransactionRows.mayMarkEffect(change) && change.value().length > 0) {
+            if (change.key()[0] == RowTables.TRANSACTIONS
+                    && TransactionRows.mayMarkEffect(change)
+                    && change.value().length > 0) {
                 boolean isHome = TransactionRows.isDecision(change.key());
                 return new LoggedTransaction(
                         TransactionRows.copyAttemptId(change.key()),
                         isHome,
-                        isHome ? CommitDecision.decodeValue(change.value()).listParticipantKeys() : List.of(change.value()));
+                        isHome
+                                ? CommitDecision.decodeValue(change.value()).listParticipantKeys()
+                                : List.of(change.value()));
             }
         }
         return null;

@@ -1,6 +1,5 @@
 package io.shardgate.server.history;
 
-import io.shardgate.commands.transaction.LoggedTransaction;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
@@ -10,6 +9,7 @@ import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.idempotency.LoggedRequestIds;
 import io.shardgate.commands.keyspace.ChangeDecoder;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.transaction.LoggedTransaction;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.log.ShardWrite;
@@ -54,7 +54,9 @@ public final class WriteDecoders {
                         shardId,
                         write.sequence(),
                         write.timeMillis(),
-                        LoggedRequestIds.listRequestIds(rowChanges), changes, LoggedTransaction.findTransaction(rowChanges)));
+                        LoggedRequestIds.listRequestIds(rowChanges),
+                        changes,
+                        LoggedTransaction.findTransaction(rowChanges)));
     }
 
     /** The current point's checkpoint may be from after the value's deletion, so the preceding point is searched too. */
