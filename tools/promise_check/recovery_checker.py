@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .checker import PlayerChecker, Violation, get_position, group_attempts
-from .history import Attempt
+from .checker import PlayerChecker, get_position, group_attempts
+from .history import Attempt, Violation
 
 # The surviving member, which has no injected lag, must hold every write that is older than this when it is isolated.
 # The interval of a data_loss starts this long before the isolation.

@@ -7,10 +7,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .client import NO_SEQUENCE, RecordingClient, Session, build_transaction
+from .client import RecordingClient, Session, build_transaction
 from .content import format_key
 from .history import RETRYABLE_STATUSES, Attempt, RunSettings, Violation
-from .resp import Command, ErrorReply
+from .resp import NO_SEQUENCE, Command, ErrorReply
 
 TRADE_KINDS = ("trade", "trade_read")
 TRADE_WORKER_COUNT = 6
