@@ -39,7 +39,9 @@ public final class ArchiveVerifier {
     }
 
     private Result verifyPoints() throws IOException {
-        List<PointName> names = archive.listPoints().stream()
+        List<PointName> allNames = archive.listPoints();
+        findDeletedPoints(allNames);
+        List<PointName> names = allNames.stream()
                 .filter(name -> name.kind() != PointName.Kind.INCOMPLETE)
                 .toList();
         Map<CheckpointName, LongestChain> chains = new LinkedHashMap<>();
@@ -58,6 +60,16 @@ public final class ArchiveVerifier {
             verifyChain(chain.reader(), chain.lastPoint());
         }
         return new Result(names, objectCount, List.copyOf(problems));
+    }
+
+    /** Numbers are consecutive, and the retention deletes only the oldest points. */
+    private void findDeletedPoints(List<PointName> names) {
+        for (int index = 1; index < names.size() && problems.size() < MAX_PROBLEM_COUNT; index++) {
+            PointName previous = names.get(index - 1);
+            if (names.get(index).number() > previous.number() + 1) {
+                problems.add("the points between " + previous.formatName() + " and " + names.get(index).formatName() + " are missing");
+            }
+        }
     }
 
     private void verifyChain(ChainReader reader, PointName point) throws IOException {

@@ -150,6 +150,15 @@ class ArchiveTest {
         assertThat(listProblems()).isEmpty();
     }
 
+    @Test
+    void verifierNamesTheNeighborsOfMissingPoints() throws IOException {
+        writePoint(1_000, writeChain(1, 1));
+        pointNumber++;
+        writePoint(3_000, writeChain(1, 1));
+
+        assertThat(listProblems()).singleElement().asString().contains("1-1000.consistent", "3-3000.consistent");
+    }
+
     private List<String> listProblems() throws IOException {
         return ArchiveVerifier.verifyArchive(archive, _ -> {}).problems();
     }

@@ -113,6 +113,19 @@ class RequestIdTest {
     }
 
     @Test
+    void lastIdOfABatchExpiresOneMillisecondAfterItsRetention() {
+        long idMillis = (START_MILLIS / BATCH_MILLIS + 1) * BATCH_MILLIS - 1;
+        shard.timeMillis = idMillis + RETENTION_MILLIS;
+        assertThat(sendWrite(createUuid(idMillis, 1), "INCR k")).isEqualTo(":1");
+
+        shard.timeMillis++;
+
+        assertThat(sendWrite(createUuid(idMillis, 2), "INCR k")).startsWith("-REQIDEXPIRED ");
+        assertThat(sendWrite(createUuid(idMillis, 1), "DECR k")).startsWith("-REQIDEXPIRED ");
+        assertThat(sendWrite(createUuid(idMillis + 1, 1), "INCR k")).isEqualTo(":2");
+    }
+
+    @Test
     void refusalThatAdvancesTheWatermarkCanBeRebased() {
         byte[] requestId = createUuid(START_MILLIS - DAY_MILLIS, 1).getBytes(ISO_8859_1);
 

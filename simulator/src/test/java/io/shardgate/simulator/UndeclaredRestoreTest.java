@@ -121,6 +121,53 @@ class UndeclaredRestoreTest extends AbandonedHistoryFixture {
         assertHostsChangeNothing(laterHosts);
     }
 
+    @Test
+    void undeclaredRestoreReusesNoKeyVersion() {
+        String lostVersion = fetchVersion();
+        runUndeclaredRestore();
+
+        writeValue("new");
+
+        assertThat(fetchVersion())
+                .as("the key version after an undeclared restore")
+                .isNotEqualTo(lostVersion);
+    }
+
+    @Test
+    void rebuildDoesNotWaitForADrainedGroupWhoseThirdMemberMissedTheDrain() {
+        addGroup();
+        cluster.getGroupHosts(0).getLast().killProcess();
+        cluster.runCommand(new AdminCommand.MoveShard(0, 3), AdminResult.Move.class);
+        runForSeconds(15);
+
+        rebuildCoordinatorsWithout(List.of());
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(3);
+    }
+
+    /** Without a restore, the absent source is the only group that can confirm the move. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedGroupGetsItsShardOnceTheAbsentSourceStartsOrIsAbandoned(boolean isAbandoned) {
+        cluster.runCommand(new AdminCommand.MoveShard(2, 0), AdminResult.Move.class);
+        addGroup();
+        moveShard(3);
+        writeValue("new");
+        rebuildCoordinatorsWithout(cluster.getGroupHosts(0));
+        assertThat(cluster.fetchStatus().problems())
+                .anyMatch(problem -> problem.startsWith("no known group owns the shards [2]"));
+
+        if (isAbandoned) {
+            cluster.runCommand(new AdminCommand.RecoverGroup(2, List.of(), List.of(2)), AdminResult.Done.class);
+        } else {
+            cluster.getGroupHosts(0).forEach(Host::startProcess);
+        }
+        runForSeconds(10);
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(3);
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
     /** Its later member list makes the other members exit once. */
     @Test
     void laterDirectoryOfAListedMemberUndoesNoWrite() {

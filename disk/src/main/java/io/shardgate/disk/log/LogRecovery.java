@@ -41,9 +41,7 @@ final class LogRecovery {
         if (scans.isEmpty()) {
             return createWriter(io, pool.createFirstSegment(), Segment.FIRST_RECORD_OFFSET, 0, 0);
         }
-        // The last segment is the spare, unless it is the only one or was written to.
-        SegmentScan last = scans.getLast();
-        boolean hasSpare = scans.size() > 1 && last.tornEndOffset() == Segment.FIRST_RECORD_OFFSET;
+        boolean hasSpare = hasSpare(scans);
         int nextRecordNumber = replayScans(scans, scans.size() - (hasSpare ? 2 : 1), index);
         SegmentScan tail = scans.get(scans.size() - (hasSpare ? 2 : 1));
         for (Path path : invalidPaths) {
@@ -60,6 +58,19 @@ final class LogRecovery {
                     index.getLastIndex());
         }
         return createWriter(io, tail.segment(), tail.endOffset(), tail.tornEndOffset(), nextRecordNumber);
+    }
+
+    /** Returns the index of the segments among {@code paths}, and changes no file. */
+    static LogIndex inspectLog(SegmentIo io, List<Path> paths) throws IOException {
+        LogIndex index = new LogIndex();
+        List<SegmentScan> scans = scanSegments(io, readHeaders(io, paths, new ArrayList<>()), Long.MAX_VALUE);
+        int _ = replayScans(scans, scans.size() - (hasSpare(scans) ? 2 : 1), index);
+        return index;
+    }
+
+    /** The last segment is the spare, unless it is the only one or was written to. */
+    private static boolean hasSpare(List<SegmentScan> scans) {
+        return scans.size() > 1 && scans.getLast().tornEndOffset() == Segment.FIRST_RECORD_OFFSET;
     }
 
     private static SegmentWriter createWriter(

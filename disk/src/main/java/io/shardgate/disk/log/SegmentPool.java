@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentPool implements AutoCloseable {
     static final long FIRST_SEGMENT_NUMBER = 1;
 
-    private static final String SEGMENT_SUFFIX = ".log";
+    static final String SEGMENT_SUFFIX = ".log";
     private static final String FREE_SUFFIX = ".free";
     private static final int MAX_FREE_FILE_COUNT = 32;
     /** With less free space, files are not kept for reuse, because the stores may need their space. */

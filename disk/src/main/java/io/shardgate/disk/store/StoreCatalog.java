@@ -273,6 +273,11 @@ public final class StoreCatalog implements AutoCloseable {
 
     static Path getPath(Path directory, StoreId storeId, long revision) {
 
-        return directory.resolve("shard-" + storeId.shardId() + "-move-" + storeId.moveId() + "-revision-" + revision);
+        return directory.resolve(formatNamePrefix(storeId) + revision);
+    }
+
+    /** Returns the name of the store's directory without its revision. */
+    public static String formatNamePrefix(StoreId storeId) {
+        return "shard-" + storeId.shardId() + "-move-" + storeId.moveId() + "-revision-";
     }
 }

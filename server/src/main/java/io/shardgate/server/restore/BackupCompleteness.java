@@ -47,7 +47,7 @@ public final class BackupCompleteness {
         metadata.groups().stream()
                 .filter(group -> group.allocatedTerm() > 0
                         && !metadata.cluster().removedGroupIds().contains(group.groupId()))
-                .forEach(group -> findGroupProblem(group, members).ifPresent(problems::add));
+                .forEach(group -> findGroupProblem(group, manifest).ifPresent(problems::add));
         return problems;
     }
 
@@ -68,22 +68,21 @@ public final class BackupCompleteness {
     }
 
     /** Two members store each term before it is appointed, so a directory of an earlier term may be from an earlier backup. */
-    private static Optional<String> findGroupProblem(GroupRecord group, List<MemberIdentity> members) {
+    private static Optional<String> findGroupProblem(GroupRecord group, BackupManifest manifest) {
         long lastTerm = Math.max(
                 group.appointedTerm(), group.route() == null ? 0 : group.route().term());
         List<String> defects = new ArrayList<>();
         for (Member listed : group.membership().members()) {
-            MemberIdentity copy = members.stream()
-                    .filter(member -> member.nodeId().equals(listed.nodeId()) && member.groupId() == group.groupId())
-                    .findFirst()
-                    .orElse(null);
+            BackupManifest.StorageCopy copy = manifest.findStorageCopy(listed.nodeId()).filter(found -> found.member().groupId() == group.groupId()).orElse(null);
             if (copy == null) {
                 defects.add(listed.nodeId() + " is missing");
-            } else if (copy.isBlank() || (listed.diskId() != 0 && listed.diskId() != copy.diskId())) {
+            } else if (copy.member().isBlank() || (listed.diskId() != 0 && listed.diskId() != copy.member().diskId())) {
                 defects.add(listed.nodeId() + " is blank or was replaced");
-            } else if (copy.term() < lastTerm) {
-                defects.add(listed.nodeId() + " has term=" + copy.term() + " instead of " + lastTerm);
-            }
+            } else if (copy.member().term() < lastTerm) {
+                defects.add(listed.nodeId() + " has term=" + copy.member().term() + " instead of " + lastTerm);
+            } else if (!copy.defects().isEmpty()) {
+ defects.add(listed.nodeId() + " " + copy.defects().getFirst());
+}
         }
         return defects.size() < 2
                 ? Optional.empty()

@@ -73,8 +73,9 @@ public final class BackupInspector {
     private static BackupManifest readDirectory(Path directory) throws IOException {
         MemberIdentity member = readMember(directory);
         if (member != null) {
+            SortedMap<String, String> files = FileChecksums.computeChecksums(directory);
             return new BackupManifest(
-                    List.of(new BackupManifest.StorageCopy(member, FileChecksums.computeChecksums(directory))),
+                    List.of(new BackupManifest.StorageCopy(member, files, DirectoryDefects.listDefects(directory, files.keySet()))),
                     List.of());
         }
         DatabaseContents database = DatabaseContents.readDirectory(directory);

@@ -27,8 +27,8 @@ public record BackupManifest(List<StorageCopy> storageNodes, List<CoordinatorCop
     private static final int FORMAT_VERSION = 1;
     private static final JsonMapper JSON = JsonMapper.shared();
 
-    /** {@code files} has the SHA-256 of each file, by its relative path. */
-    public record StorageCopy(MemberIdentity member, SortedMap<String, String> files) {}
+    /** {@code files} has the SHA-256 of each file, by its relative path. A copy with {@code defects} does not count for its group. */
+    public record StorageCopy(MemberIdentity member, SortedMap<String, String> files, List<String> defects) {}
 
     /** {@code zxid} is the last ZooKeeper transaction in the directory, and {@code metadata} has the values at that point, in Base64. */
     public record CoordinatorCopy(

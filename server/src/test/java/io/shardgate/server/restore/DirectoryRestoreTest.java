@@ -41,10 +41,7 @@ class DirectoryRestoreTest {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("../fixtures/format-1/stopped.zip"));
                 Stream<Path> paths = Files.walk(archive.getPath("data"))) {
             for (Path path : paths.toList()) {
-                // No test reads the large log segments.
-                if (!path.toString().endsWith(".log") || path.endsWith("000000000001.log")) {
-                    Files.copy(path, directory.resolve(path.toString()));
-                }
+                                    Files.copy(path, directory.resolve(path.toString()));
             }
         }
         manifest = BackupInspector.inspectPath(dataRoot);
@@ -142,7 +139,7 @@ class DirectoryRestoreTest {
                         member.diskId(),
                         member.term() + termOffset,
                         isBlank),
-                new TreeMap<>()));
+                new TreeMap<>(), List.of()));
 
         assertThat(BackupCompleteness.listProblems(new BackupManifest(copies, manifest.coordinators())))
                 .singleElement()
@@ -150,16 +147,26 @@ class DirectoryRestoreTest {
                 .contains("storage-1-1 " + expectedProblem);
     }
 
-    @Test
-    @ExpectedFailure("the problems of a backup without logs")
-    void copiesWithoutTheirLogsAreIncomplete() throws IOException {
-        for (Path path : DurableFiles.listDirectory(dataRoot)) {
-            Files.deleteIfExists(path.resolve("live/log/000000000001.log"));
-        }
+    @ParameterizedTest
+    @CsvSource({"/log/, lacks log segments", "000000000002.log, is damaged", "/stores/shard-2-, lacks the store of shardId=2"})
+    void twoCopiesWithoutLogSegmentsOrAStoreAreIncomplete(String deletedName, String expectedProblem) throws IOException {
+        deleteFiles(nodeDirectory, deletedName);
+        assertThat(BackupCompleteness.listProblems(BackupInspector.inspectPath(dataRoot))).isEmpty();
+
+        deleteFiles(dataRoot.resolve("storage-0-1"), deletedName);
 
         assertThat(BackupCompleteness.listProblems(BackupInspector.inspectPath(dataRoot)))
-                .as("the problems of a backup without logs")
-                .isNotEmpty();
+                .singleElement()
+                .asString()
+                .contains("storage-0-0 " + expectedProblem, "storage-0-1 " + expectedProblem);
+    }
+
+    private static void deleteFiles(Path parent, String namePart) throws IOException {
+        try (Stream<Path> paths = Files.walk(parent)) {
+            for (Path path : paths.filter(each -> Files.isRegularFile(each) && parent.relativize(each).toString().contains(namePart)).toList()) {
+                Files.delete(path);
+            }
+        }
     }
 
     @Test

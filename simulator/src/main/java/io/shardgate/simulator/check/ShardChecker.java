@@ -1,5 +1,8 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.core.message.BackupMessage.DownloadRequest;
+import java.util.HashSet;
+import java.util.Set;
 import static io.shardgate.simulator.runtime.ValueFormatter.formatValue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -24,6 +27,9 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     /** A router sends requests with this ID only to learn routes, and ignores their replies. */
     private static final long PROBE_CALL_ID = 0;
 
+    /** Its store stays at sequence 0 while it receives the rows of an archive. */
+    private record Download(Host host, int shardId) {}
+
     private record CallKey(long connectionId, long callId) {}
 
     /** {@code shownSequence} is the highest sequence in any reply of the shard before the request arrived. */
@@ -47,6 +53,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         long shownSequence;
     }
 
+    private final Set<Download> downloads = new HashSet<>();
     private final Map<CallKey, Call> calls = new HashMap<>();
     private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>();
 
@@ -73,6 +80,9 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     @Override
     public void handleDelivery(Envelope envelope) {
+        if (envelope.message() instanceof DownloadRequest download) {
+            download.shardIds().forEach(shardId -> downloads.add(new Download(envelope.receiver(), shardId)));
+        }
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
             calls.put(
                     new CallKey(envelope.connectionId(), request.callId()),
@@ -100,9 +110,11 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     @Override
     public void handleStoreState(Host host, int shardId, long sequence, long digest) {
+        if (sequence == 0 && downloads.contains(new Download(host, shardId))) {
+            return;
+        }
         Long firstDigest = getHistory(shardId).digestsBySequence.putIfAbsent(sequence, digest);
-        // A store stays at sequence 0 while it is being restored from an archive.
-        if (sequence > 0 && firstDigest != null && firstDigest != digest) {
+        if (firstDigest != null && firstDigest != digest) {
             throw new InvariantViolation(
                     "EqualReplicas", host + " has different rows for shardId=" + shardId + " at sequence=" + sequence);
         }
