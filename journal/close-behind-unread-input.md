@@ -24,6 +24,7 @@ A client that has closed only its sending side still acknowledges replies. It co
 
 | Values | Fault | Errors |
 |---|---|---|
+| 100,000 of 4 KB | None, on a cold cluster of two groups | 0 |
 | 100,000 of 4 KB | A cold cluster, with one member paused for 4 s | 16 |
 | 100,000 of 4 KB | All members paused four times for 1 s | 0 |
 | 100,000 of 4 KB | All members paused for 10 s | 0 |

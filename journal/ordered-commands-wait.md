@@ -32,7 +32,8 @@ The dispatcher repeats an ordered request with one ID. Its wait ends in these wa
 - **Skipped writes** (`SkippedWrites`) cover the input up to a byte offset, which includes the socket's receive buffer. At first a
   skipped write covered nothing itself, so that a busy connection would always recover. An unlock then ran while the error of its save was
   unsent. When every skipped write covered further input, a slot written every 5 ms still refused 835 of 835 writes 8 to 13 s after the
-  outage. Now only the writes that the first error covers do so.
+  outage. Now only the writes that the first error covers do so. On a connection that always had unparsed input, that error still covered a whole
+  receive buffer of later input. Its coverage now ends with the next read that empties the socket.
 - **A closed connection** without progress for a request timeout sends nothing further. The first version missed the wait for input
   credit, so an old save overwrote a newer one 20 s after the close.
 

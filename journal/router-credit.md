@@ -27,6 +27,10 @@ empty pool. One such reply would also have filled its group's share. Reservation
 A request that leaves the dispatcher's table to wait for credit returns under another index. Its range of call IDs must start again, or it takes a late
 reply to the request that had this index meanwhile.
 
+Writes that wait for their group's share still hold their own bytes, so 100 saves of 250 KB for a paused group took all required credit of a 16 MiB pool. The other groups now
+have a reserve of one sixteenth, for replies and, by the first key, for input. It opens only while another group's share is used up: otherwise beginnings of requests would fill it.
+In one run, 500 saves of 500 KB for a paused group held 192 of 256 MiB. Such a save for the other group took 26 ms, and its read 10 ms.
+
 ## Why calls were late
 
 From the code, not for lack of memory: beside light clients, a multiplexed connection parsed only 32 calls in each iteration of the event loop, read 16 MiB ahead, and

@@ -187,9 +187,13 @@ public final class Router implements StateMachine {
         }
     }
 
+    public int getShardGroupId(int shardId) {
+        return routes.getShard(shardId).groupId;
+    }
+
     /** See {@link FloorAnnouncer#announceFloor}. */
     public void announceFloor(int shardId, long sequence, Runnable callback) {
-        Group group = routes.findGroup(routes.getShard(shardId).groupId);
+        Group group = routes.findGroup(getShardGroupId(shardId));
         if (group == null) {
             callback.run();
         } else {

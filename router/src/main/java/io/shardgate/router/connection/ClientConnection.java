@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import java.util.OptionalInt;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.Router;
@@ -161,6 +162,11 @@ public final class ClientConnection {
         }
     }
 
+    /** Reports that a read has just emptied the socket. */
+    public void handleEmptySocket() {
+        pipeline.handleEmptySocket();
+    }
+
     /** Reports that the channel has passed its output to the socket, as far as that accepts it. */
     public void handleFlush() {
         pipeline.limitSkippedWrites();
@@ -207,6 +213,11 @@ public final class ClientConnection {
                 && name != null
                 && parser.findArgument(1) != null
                 && RouterCommand.findCommand(name) == RouterCommand.CALL;
+    }
+
+    /** See {@link IncompleteRequests#estimateGroupId}. */
+    public OptionalInt estimateGroupId(RespRequestParser parser) {
+        return IncompleteRequests.estimateGroupId(router, parser);
     }
 
     /** Starts the commands that have waited for credit, as far as there is some now. */

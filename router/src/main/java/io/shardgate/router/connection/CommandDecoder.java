@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes each command of a connection to its handler, in order. A command that needs the first shard map, or names an unknown pool, is
+ * Passes each command of a connection to its handler, in order. A command that needs the first shard map or credit for its own reply, or names an unknown pool, is
  * deferred together with all commands behind it.
  */
 final class CommandDecoder {
@@ -45,6 +45,7 @@ final class CommandDecoder {
     private final TransactionCommands transaction;
     private @Nullable MultiplexedCalls multiplexedCalls;
     private @Nullable Deferral deferral;
+    private boolean isAwaitingCredit;
 
     CommandDecoder(
             Router router,
@@ -99,7 +100,7 @@ final class CommandDecoder {
         try {
             if (router.isReady() || !needsShardMap(arguments, parser)) {
                 dispatchCommand(arguments, parser);
-                return true;
+                return !isAwaitingCredit;
             }
         } catch (UnknownPoolException error) {
             if (arePoolsConfirmed) {
@@ -136,7 +137,9 @@ final class CommandDecoder {
     }
 
     private void scheduleRetry(Deferral waiting) {
-        if (router.isReady()) {
+        if (isAwaitingCredit) {
+            pipeline.getCredit().awaitLocalReplyCredit(() -> retryWithCredit(waiting));
+        } else if (router.isReady()) {
             long deadlineNanos = router.computeDeadlineNanos();
             router.getPoolRefresher()
                     .refreshPools(
@@ -158,6 +161,19 @@ final class CommandDecoder {
             scheduleRetry(waiting);
             return;
         }
+        endDeferral(waiting);
+    }
+
+    private boolean retryWithCredit(Deferral waiting) {
+        boolean isAnswered = tryCommand(waiting.arguments(), waiting.parser(), false);
+        if (isAnswered) {
+            pipeline.getStallGuard().recordInputWait(waiting.startNanos());
+            endDeferral(waiting);
+        }
+        return isAnswered;
+    }
+
+    private void endDeferral(Deferral waiting) {
         deferral = null;
         account.addBytes(-Arguments.estimateHeapBytes(waiting.arguments()));
         waiting.laterCommands().forEach(Runnable::run);
@@ -212,7 +228,7 @@ final class CommandDecoder {
                 addOrQueueReply(LocalCommands.encodeTime(router.getEnvironment().getWallClockMillis()));
             case SELECT -> addOrQueueReply(LocalCommands.executeSelect(arguments));
             case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
-            case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments));
+            case COMMAND -> describeCommands(arguments);
             case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));
             case TOKENMERGE -> addOrQueueReply(dataCommands.mergeTokens(arguments));
             default -> dispatchOutsideTransaction(command, arguments, parser);
@@ -263,6 +279,14 @@ final class CommandDecoder {
         }
         state.switchToResp3();
         return multiplexedCalls.encodeHandshake(options);
+    }
+
+    private void describeCommands(byte[][] arguments) {
+        byte[] reply = ServerDescription.executeCommand(arguments, pipeline.getCredit()::ensureLocalReplyCredit);
+        isAwaitingCredit = reply == null;
+        if (reply != null) {
+            addOrQueueReply(reply);
+        }
     }
 
     private void addOrQueueReply(byte[] reply) {

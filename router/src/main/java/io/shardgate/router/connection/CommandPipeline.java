@@ -146,6 +146,13 @@ final class CommandPipeline {
         limitSkippedWrites();
     }
 
+    /** Lets further input run behind the errors that were sent before, even if the connection always has unparsed input. */
+    void handleEmptySocket() {
+        if (!skippedWrites.isEmpty() && !stallGuard.isClientClosed()) {
+            skippedWrites.handleDrainedInput(channel.getReceivedBytes());
+        }
+    }
+
     /** Lets further input run behind the failed writes whose errors have been sent. A closed client has sent all of its input before. */
     void limitSkippedWrites() {
         if (skippedWrites.isEmpty() || channel.hasUnsentOutput() || stallGuard.isClientClosed()) {

@@ -50,6 +50,17 @@ final class PipelineCredit {
         return new CommandCredit(command, maxReplyBytes);
     }
 
+    /** Returns whether the router may create a reply of {@code replyBytes} for the next command, and its copy in RESP2. */
+    boolean ensureLocalReplyCredit(long replyBytes) {
+        boolean isOldest = replies.getSize() == 0 && channel.getUnsentBytes() == 0;
+        return account.ensureCredit(2 * replyBytes, isOldest ? Priority.REQUIRED : Priority.PIPELINED);
+    }
+
+    /** Calls {@code retry} for the next command after each progress of the connection, until it returns true. */
+    void awaitLocalReplyCredit(BooleanSupplier retry) {
+        waiters.add(new Waiter(Long.MAX_VALUE, retry));
+    }
+
     /** Repeats the admission of the waiting requests, oldest first. */
     void retryWaiters() {
         if (!isRetrying) {

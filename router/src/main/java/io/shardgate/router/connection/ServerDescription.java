@@ -1,5 +1,7 @@
 package io.shardgate.router.connection;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.Limits;
@@ -59,7 +61,8 @@ final class ServerDescription {
         return new RespWriter().writeBulkString(String.join("\r\n", selected)).toByteArray();
     }
 
-    static byte[] executeCommand(byte[][] arguments) {
+    /** Returns null if {@code creditCheck} refuses the size of a reply that grows with {@code arguments}. */
+    static byte @Nullable [] executeCommand(byte[][] arguments, LongPredicate creditCheck) {
         boolean isInfo = arguments.length == 1 || Arguments.isKeyword(arguments[1], "INFO");
         if (isInfo && arguments.length <= 2) {
             return RespValues.joinArray(List.copyOf(COMMAND_DESCRIPTIONS.values()));
@@ -68,13 +71,11 @@ final class ServerDescription {
             List<byte[]> descriptions = streamLowerCaseArguments(arguments, 2)
                     .map(name -> COMMAND_DESCRIPTIONS.getOrDefault(name, RespValues.NULL))
                     .toList();
-            if (descriptions.stream()
-                            .mapToLong(description -> description.length)
-                            .sum()
-                    > Limits.MAX_REPLY_BYTES) {
+            long replyBytes = descriptions.stream().mapToLong(description -> description.length).sum();
+            if (replyBytes > Limits.MAX_REPLY_BYTES) {
                 throw new CommandException(Limits.REPLY_TOO_LARGE_ERROR);
             }
-            return RespValues.joinArray(descriptions);
+            return creditCheck.test(replyBytes) ? RespValues.joinArray(descriptions) : null;
         }
         if (Arguments.isKeyword(arguments[1], "COUNT")) {
             return new RespWriter().writeInteger(COMMAND_DESCRIPTIONS.size()).toByteArray();

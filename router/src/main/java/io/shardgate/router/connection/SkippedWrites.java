@@ -89,7 +89,7 @@ final class SkippedWrites {
         writtenCauses.clear();
     }
 
-    /** Replaces the estimates of the receive buffer, once the router has parsed all {@code readBytes}. */
+    /** Replaces the estimates of the receive buffer, once the router has read all {@code readBytes} that had arrived. */
     void handleDrainedInput(long readBytes) {
         for (Cause cause : causesBySlot.values()) {
             cause.lowerInputLimit(readBytes);

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.router.memory.CreditPool;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.router.memory.CreditAccount;
@@ -50,14 +51,14 @@ final class ReplyReservation {
         if (credit == null || reservedBytes > 0) {
             return true;
         }
+        groupId = ownerGroupId;
         int replyBytes = knownReplyBytes > 0 ? knownReplyBytes : predictReplyBytes(credit);
         long totalBytes = (long) request.requestBytes + replyBytes;
         if (totalBytes > CreditAccount.ALLOWANCE_BYTES) {
-            int poolSixteenths = request.isInSparseFlow ? 4 : isPipelined() ? 2 : 3;
+            int poolSixteenths = request.isInSparseFlow ? 4 : isPipelined() ? CreditPool.MIN_GROUP_SIXTEENTHS : 3;
             if (!credit.getAccount().getPool().reserveGroupBytes(ownerGroupId, totalBytes, poolSixteenths)) {
                 return false;
             }
-            groupId = ownerGroupId;
             groupBytes = totalBytes;
         }
         boolean isReserved = growReservation(credit, replyBytes, false);
@@ -114,12 +115,21 @@ final class ReplyReservation {
                 : source.getDefaultReplyBytes();
     }
 
+    /** Takes {@code byteCount} from the credit that is reserved for the groups that answer. */
+    private boolean takeFromReserve(RequestCredit source, long byteCount) {
+        CreditAccount account = source.getAccount();
+        return !account.hasCredit(byteCount)
+                && source.getPriority() == Priority.REQUIRED
+                && account.getPool().isReserveOpen(groupId)
+                && account.reserveBytes(byteCount, Priority.RESERVE);
+    }
+
     private boolean growReservation(RequestCredit source, int replyBytes, boolean isArriving) {
         // An ordered reply is copied when it is combined with others, split, or converted to RESP2.
         long copyCount = request.isOrdered && replyBytes >= AdmissionLimits.BULK_BYTES ? 2 : 1;
         long coveredBytes = replyBytes + (isArriving ? 0L : MAX_ENVELOPE_BYTES);
         long missingBytes = Math.max(MIN_RESERVED_BYTES, copyCount * coveredBytes) - reservedBytes;
-        if (missingBytes > 0 && !source.reserveBytes(missingBytes, isArriving)) {
+        if (missingBytes > 0 && !takeFromReserve(source, missingBytes) && !source.reserveBytes(missingBytes, isArriving)) {
             return false;
         }
         reservedBytes += Math.max(0, missingBytes);

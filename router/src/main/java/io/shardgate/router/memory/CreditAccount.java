@@ -57,6 +57,11 @@ public final class CreditAccount {
         return grantedBytes;
     }
 
+    /** Returns whether {@code byteCount} more need nothing from the pool. */
+    public boolean hasCredit(long byteCount) {
+        return computeRequiredBytes(byteCount) <= grantedBytes;
+    }
+
     /** Returns whether the connection may use {@code byteCount} more. That holds until the next {@link #settleCredit}. */
     public boolean ensureCredit(long byteCount, Priority priority) {
         long missingBytes = computeRequiredBytes(byteCount) - grantedBytes;

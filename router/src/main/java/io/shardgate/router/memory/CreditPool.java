@@ -1,5 +1,6 @@
 package io.shardgate.router.memory;
 
+import java.util.List;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CreditPool {
     private static final int MAX_CALL_BYTES_PER_FREE_BYTE = 3;
+    public static final int MIN_GROUP_SIXTEENTHS = 2;
 
     /** A larger reservation may wait for long, or take a group's whole share, so it must not keep the smaller ones waiting. */
     private static final int MAX_ORDINARY_BYTES = 2 << 20;
@@ -105,7 +107,7 @@ public final class CreditPool {
     public synchronized boolean reserveGroupBytes(int groupId, long byteCount, int poolSixteenths) {
         GroupKey key = new GroupKey(groupId, byteCount <= MAX_ORDINARY_BYTES);
         long groupBytes = bytesByGroup.getOrDefault(key, 0L);
-        if (groupBytes >= targetBytes / (key.isOrdinary ? 16 : 32) * poolSixteenths) {
+        if (groupBytes >= computeShareBytes(key, poolSixteenths)) {
             return false;
         }
         bytesByGroup.put(key, groupBytes + byteCount);
@@ -116,6 +118,22 @@ public final class CreditPool {
         bytesByGroup.merge(new GroupKey(groupId, byteCount <= MAX_ORDINARY_BYTES), -byteCount, Long::sum);
     }
 
+    /** Returns whether a request for {@code groupId} may use {@link Priority#RESERVE}: only other groups have used up their smallest share. */
+    public synchronized boolean isReserveOpen(int groupId) {
+        if (computeFreeBytes(Priority.PIPELINED) > 0) {
+            return false;
+        }
+        List<Integer> fullGroupIds = bytesByGroup.entrySet().stream()
+                .filter(entry -> entry.getValue() >= computeShareBytes(entry.getKey(), MIN_GROUP_SIXTEENTHS))
+                .map(entry -> entry.getKey().groupId)
+                .toList();
+        return !fullGroupIds.isEmpty() && !fullGroupIds.contains(groupId);
+    }
+
+    private long computeShareBytes(GroupKey key, int poolSixteenths) {
+        return targetBytes / (key.isOrdinary ? 16 : 32) * poolSixteenths;
+    }
+
     synchronized boolean acquireBytes(CreditAccount account, long byteCount, Priority priority) {
         long freeBytes = computeFreeBytes(priority) - byteCount;
         boolean isAvailable = freeBytes >= 0
@@ -123,7 +141,7 @@ public final class CreditPool {
                     case READ_AHEAD, PIPELINED, REQUIRED ->
                         waiters.isEmpty() || waiters.largestFirst.getFirst().getExcessBytes() > 0;
                     case CALL -> (account.getGrantedBytes() + byteCount) / MAX_CALL_BYTES_PER_FREE_BYTE <= freeBytes;
-                    case ARRIVING, CALL_INPUT -> true;
+                    case RESERVE, ARRIVING, CALL_INPUT -> true;
                 };
         if (isAvailable) {
             grantedBytes += byteCount;

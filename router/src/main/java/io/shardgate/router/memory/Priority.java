@@ -6,6 +6,11 @@ public enum Priority {
     READ_AHEAD(8),
     /** A command whose connection has earlier commands or replies in progress, and tries again after those. */
     PIPELINED(11),
+    /**
+     * Tried before {@link #REQUIRED} while another group has used up its share, because the writes that wait for that group can hold all
+     * required credit.
+     */
+    RESERVE(13),
     /** The only way for a connection to progress. Such a reservation waits in the pool, and is always granted in the end. */
     REQUIRED(12),
     /** A reply that is already arriving, or the input of a client that reads only after it has written its whole pipeline. */

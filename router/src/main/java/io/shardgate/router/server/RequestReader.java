@@ -1,5 +1,6 @@
 package io.shardgate.router.server;
 
+import java.util.OptionalInt;
 import io.netty.buffer.ByteBuf;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.WorkerLane;
@@ -210,7 +211,7 @@ final class RequestReader {
                     ? output.getBufferedBytes() == 0
                             || account.ensureCredit(
                                     COMMAND_OVERHEAD_BYTES, output.isWritable() ? Priority.CALL_INPUT : Priority.CALL)
-                    : account.ensureCredit(COMMAND_OVERHEAD_BYTES, selectOrderedPriority());
+                    : ensureOrderedCredit(COMMAND_OVERHEAD_BYTES);
         }
         long neededBytes =
                 incompleteBytes + parser.estimateGrowthBytes(buffers.element().readableBytes());
@@ -220,7 +221,7 @@ final class RequestReader {
         long targetBytes = Math.max(MIN_RESERVED_BYTES, neededBytes + neededBytes / 4);
         boolean isCall = connection.isReceivingCall(parser);
         long additionalBytes = targetBytes - Math.max(reservedBytes, incompleteBytes);
-        if (account.ensureCredit(additionalBytes, isCall ? Priority.CALL : selectOrderedPriority())) {
+        if (isCall ? account.ensureCredit(additionalBytes, Priority.CALL) : ensureOrderedCredit(additionalBytes)) {
             reservedBytes = targetBytes;
             return true;
         } else if (isCall) {
@@ -229,10 +230,14 @@ final class RequestReader {
         return isCall;
     }
 
-    private Priority selectOrderedPriority() {
-        return connection.hasOrderedCommands() || output.getBufferedBytes() > 0
-                ? Priority.PIPELINED
-                : Priority.REQUIRED;
+    private boolean ensureOrderedCredit(long byteCount) {
+        if (account.hasCredit(byteCount) || connection.hasOrderedCommands() || output.getBufferedBytes() > 0) {
+            return account.ensureCredit(byteCount, Priority.PIPELINED);
+        }
+        OptionalInt groupId = connection.estimateGroupId(parser);
+        boolean isReserveOpen = groupId.isPresent() && account.getPool().isReserveOpen(groupId.getAsInt());
+        return (isReserveOpen && account.ensureCredit(byteCount, Priority.RESERVE))
+                || account.ensureCredit(byteCount, Priority.REQUIRED);
     }
 
     private byte @Nullable [][] parseRequest(ByteBuf input) throws RespRequestException {

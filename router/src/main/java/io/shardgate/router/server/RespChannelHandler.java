@@ -138,6 +138,13 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!hasUnreadInput() && !isInputPaused()) {
+            connection.handleEmptySocket();
+        }
+    }
+
+    @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             isPeerOutputShutDown = true;

@@ -97,6 +97,10 @@ public final class RespServer implements AutoCloseable {
         return settings;
     }
 
+    ClientRegistry getRegistry() {
+        return registry;
+    }
+
     CreditPool getPool() {
         return pool;
     }

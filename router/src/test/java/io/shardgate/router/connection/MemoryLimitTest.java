@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.RespWriter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +12,6 @@ import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
 import io.shardgate.router.memory.Priority;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -158,7 +158,6 @@ class MemoryLimitTest {
     }
 
     @Test
-    @ExpectedFailure("the requests for the healthy group")
     void writesThatWaitForAPausedGroupLeaveCreditForAnotherGroup() {
         client.sendCommands("GET {a}:inventory");
         fixture.sendReply(fixture.takeOnlyRequest(), LARGE_REPLY, 1);
@@ -225,6 +224,17 @@ class MemoryLimitTest {
         assertThat(client.sendCommands("MULTI", "SET b 1", "EXEC"))
                 .startsWith("-TOOLARGE\r\n+OK\r\n+QUEUED\r\n-EXECABORT");
         assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SET a, 1", "HSET b field, 0", "SESSION NEW FRESH REQID r TXN 3 SET a, 1", "TXN 3 SET b, 0"})
+    void estimatesTheGroupOfAnIncompleteRequest(String arguments, int expectedGroupId) throws RespRequestException {
+        RespWriter request = new RespWriter().writeArrayHeader(20);
+        Stream.of(RouterFixture.splitArguments(arguments)).forEach(request::writeBulkString);
+        RespRequestParser parser = new RespRequestParser();
+        assertThat(parser.parseRequest(Unpooled.wrappedBuffer(request.toByteArray()))).isNull();
+
+        assertThat(client.connection.estimateGroupId(parser)).hasValue(expectedGroupId);
     }
 
     private void discardRequest(String incompleteFrame) throws RespRequestException {

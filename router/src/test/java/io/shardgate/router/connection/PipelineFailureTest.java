@@ -272,6 +272,20 @@ class PipelineFailureTest {
     }
 
     @Test
+    void slotRecoversOnceTheSocketIsEmptyAlthoughInputIsAlwaysUnparsed() {
+        client.receiveBufferBytes = 1 << 20;
+        client.hasIncompleteRequest = true;
+        client.sendCommands(SAVE);
+        fixture.sendRefusal(fixture.takeOnlyRequest(), NO_SPACE);
+        assertThat(client.sendCommands(SAVE)).matches("(-NOSPACE .*\r\n){2}");
+
+        client.connection.handleEmptySocket();
+        client.sendCommands(SAVE);
+
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(SAVE);
+    }
+
+    @Test
     void slotRecoversAlthoughOneOfItsErrorsIsAlwaysUnsent() {
         client.sendCommands(SAVE, "GET a", SAVE);
         var requests = fixture.takeRequests();

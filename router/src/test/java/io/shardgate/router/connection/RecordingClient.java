@@ -21,6 +21,7 @@ final class RecordingClient implements ClientChannel {
     boolean isOutputAcknowledged;
     boolean isAtInputLimit;
     long receivedCount;
+    long receiveBufferBytes;
     private long writtenBytes;
     final ManualOwner owner;
     long inputAgeNanos;
@@ -98,6 +99,11 @@ final class RecordingClient implements ClientChannel {
     @Override
     public boolean isAtInputLimit() {
         return isAtInputLimit;
+    }
+
+    @Override
+    public long estimateArrivedBytes() {
+        return receivedCount + receiveBufferBytes;
     }
 
     String takeOutput() {

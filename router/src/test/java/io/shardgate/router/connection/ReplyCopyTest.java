@@ -1,5 +1,8 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.memory.ManualOwner;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +50,19 @@ class ReplyCopyTest {
         }
         assertThat(writtenBytes).isGreaterThan(reply.length);
         assertThat(allocatedBytes).isLessThan(stepCount * writtenBytes + 100_000);
+    }
+
+    @Test
+    void createsCommandDescriptionsOnlyWithCredit() {
+        CreditPool pool = new CreditPool(1 << 20);
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        RecordingClient client = new RecordingClient(fixture.router, pool);
+        assertThat(client.sendCommands("COMMAND INFO" + " get".repeat(1_000), "PING")).isEmpty();
+
+        holder.closeAccount();
+        client.serviceConnection();
+
+        assertThat(client.takeOutput()).startsWith("*1000\r\n").endsWith("+PONG\r\n");
     }
 
     @Test

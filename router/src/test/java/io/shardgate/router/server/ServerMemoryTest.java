@@ -1,5 +1,6 @@
 package io.shardgate.router.server;
 
+import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +35,23 @@ class ServerMemoryTest {
     void stopServer() throws IOException {
         decoderRelease.complete(true);
         fixture.close();
+    }
+
+    /** No decoder runs, so a command waits for credit only if the transport has discarded its reply. */
+    @Test
+    void discardsAnOrderedReplyWithoutCreditBeforeDecodingIt() throws Exception {
+        startServer(10, null);
+        fixture.publishReplyingGroup(new RespWriter().writeBulkString(new byte[BUDGET_BYTES]).takeBytes());
+        blockDecoders();
+        CreditAccount holder = ManualOwner.exhaustPool(fixture.server.getPool());
+
+        sendText(fixture.connectClient(), "GET key\r\n");
+        sendText(fixture.connectClient(), "TXN 2 GET key 2 DEL key\r\n");
+
+        while (fixture.server.getPool().getWaiterCount() < 2) {
+            Thread.sleep(1);
+        }
+        assertThat(fixture.server.getUsedBytes()).isEqualTo(holder.getGrantedBytes());
     }
 
     @Test
@@ -118,7 +136,12 @@ class ServerMemoryTest {
         while (fixture.server.getUsedBytes() > holder.getGrantedBytes()) {
             Thread.sleep(1);
         }
-        assertThat(client.getInputStream().available()).isZero();
+        try {
+            assertThat(client.getInputStream().read()).isEqualTo(-1);
+        } catch (SocketException error) {
+            // The router has closed the socket with unread input.
+            assertThat(error).hasMessage("Connection reset");
+        }
     }
 
     @Test
