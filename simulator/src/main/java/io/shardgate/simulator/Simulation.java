@@ -24,11 +24,13 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import io.shardgate.simulator.workload.ExpiringKeys;
 import io.shardgate.simulator.workload.Players;
 import io.shardgate.simulator.workload.StaleRouter;
+import io.shardgate.simulator.workload.TradeWorkload;
 import io.shardgate.simulator.workload.Workload;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One seeded run: it creates a cluster, injects faults under load, and then requires the cluster to recover. */
@@ -78,6 +80,10 @@ public final class Simulation {
         return Math.floorMod(seed, 3) == 1;
     }
 
+    static boolean hasTrades(long seed) {
+        return Math.floorMod(seed, 4) < 2;
+    }
+
     private static void runPhases(SimulationContext context, long seed) {
         SeededRandom random = context.random();
         ClusterSettings settings = ClusterSettings.createRandom(random);
@@ -111,8 +117,14 @@ public final class Simulation {
         Players players = new Players(cluster, random.nextInt(1, 4));
         Workload workload = new Workload(cluster, players);
         StaleRouter staleRouter = new StaleRouter(cluster, players, checkers.shards());
-        FaultInjector faults = new FaultInjector(cluster, () -> workload.startBurst(-1));
-        RandomMoves moves = new RandomMoves(cluster, workload::startBurst);
+        Optional<TradeWorkload> trades =
+                hasTrades(seed) ? Optional.of(new TradeWorkload(cluster, players)) : Optional.empty();
+        IntConsumer burstStarter = shardId -> {
+            workload.startBurst(shardId);
+            trades.ifPresent(TradeWorkload::startBurst);
+        };
+        FaultInjector faults = new FaultInjector(cluster, () -> burstStarter.accept(-1));
+        RandomMoves moves = new RandomMoves(cluster, burstStarter);
 
         cluster.createCluster();
         if (Math.floorMod(seed, 10) == 7
@@ -130,6 +142,7 @@ public final class Simulation {
         if (Math.floorMod(seed, 2) == 0) {
             expiringKeys.startLoad(durationNanos);
         }
+        trades.ifPresent(load -> load.startLoad(3 * durationNanos / OPERATION_COUNT));
         staleRouter.startProcess();
         faults.startInjection();
         moves.startMoves();
@@ -142,6 +155,7 @@ public final class Simulation {
         moves.stopMoves();
         workload.stopLoad();
         expiringKeys.stopLoad();
+        trades.ifPresent(TradeWorkload::stopLoad);
         staleRouter.killProcess();
         cluster.waitUntilResolved(() -> cluster.getAdmin().hasRunningCommand()
                 ? Optional.of("an administrative command has not ended")
@@ -151,6 +165,7 @@ public final class Simulation {
         cluster.waitUntilHealthy();
         workload.checkFinalState();
         expiringKeys.checkFinalState();
+        trades.ifPresent(TradeWorkload::checkFinalState);
         ConvergenceChecker.waitUntilConverged(cluster);
         backup.ifPresent(RandomBackup::checkRecovery);
     }

@@ -15,6 +15,7 @@ import io.shardgate.core.admin.ClusterStatus.TermChange;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.PlacementStatus;
 import io.shardgate.core.admin.ProcessStatus;
+import io.shardgate.core.admin.TransactionStatus;
 import io.shardgate.core.topology.NodeCapacity;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Set;
 /** Renders the cluster's status as tables. */
 final class StatusReport {
     private static final int MAX_TERM_CHANGE_COUNT = 10;
+    private static final int MAX_TRANSACTION_COUNT = 20;
 
     private StatusReport() {}
 
@@ -63,6 +65,9 @@ final class StatusReport {
         if (!status.termChanges().isEmpty()) {
             sections.add(formatTermChanges(status.termChanges()));
         }
+        if (!status.unresolvedTransactions().isEmpty()) {
+            sections.add(formatTransactions(status.unresolvedTransactions()));
+        }
         List<MoveStatus> runningMoves =
                 status.moves().stream().filter(move -> !move.hasEnded()).toList();
         sections.add(runningMoves.isEmpty() ? "No move is running." : MoveReport.formatList(runningMoves));
@@ -95,6 +100,20 @@ final class StatusReport {
                     (group.isDraining() ? "draining, " : "") + (group.isHealthy() ? "healthy" : group.problem()));
         }
         return table.toString();
+    }
+
+    private static String formatTransactions(List<TransactionStatus> transactions) {
+        Table table = new Table("UNRESOLVED TRANSACTION", "SHARD", "AGE", "STATE", "HOME KEY", "PARTICIPANT KEYS");
+        transactions.stream()
+                .limit(MAX_TRANSACTION_COUNT)
+                .forEach(transaction -> table.addRow(
+                        transaction.attemptId(),
+                        transaction.shardId(),
+                        transaction.ageMillis() / 1_000 + " s",
+                        transaction.isCommitted() ? "committed" : "locked",
+                        transaction.homeKey(),
+                        String.join(" ", transaction.participantKeys())));
+        return table + (transactions.size() > MAX_TRANSACTION_COUNT ? "\n--json lists " + transactions.size() : "");
     }
 
     private static String formatTermChanges(List<TermChange> changes) {

@@ -22,6 +22,7 @@ import io.shardgate.core.admin.ClusterStatus.Role;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.PoolTable;
@@ -40,6 +41,7 @@ public final class StatusBuilder {
     private final PoolCommands pools;
     private final BackupManager backups;
     private final ArchiveRestore restore;
+    private final TransactionRegistry transactions;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -61,6 +63,7 @@ public final class StatusBuilder {
             BackupManager backups,
             ArchiveRestore restore) {
         this.restore = restore;
+        this.transactions = new TransactionRegistry(context);
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -72,6 +75,12 @@ public final class StatusBuilder {
         this.balancer = balancer;
         this.publisher = publisher;
         this.placement = placement;
+    }
+
+    public void handleTransactionReport(TransactionReport report) {
+        if (report.clusterId() == state.getClusterId()) {
+            transactions.recordReport(report.transactions());
+        }
     }
 
     public ClusterStatus buildStatus() {
@@ -96,7 +105,8 @@ public final class StatusBuilder {
                 formatLevels.getFormatLevel(),
                 placement.getStatus(),
                 state.termChanges.listChanges(),
-                pools.listStatuses());
+                pools.listStatuses(),
+                transactions.listTransactions());
     }
 
     private List<String> listProblems() {

@@ -245,7 +245,7 @@ final class CommandPipeline {
         };
         command.error = error;
         if (successorError != null && command.isWrite) {
-            skippedWrites.addCause(command, command.slots[0], successorError);
+            skippedWrites.addCauses(command, successorError);
         }
         completeCommand(command, null, reply);
     }
@@ -341,11 +341,10 @@ final class CommandPipeline {
             readyCommands.remove();
             waitingCount--;
             command.startNanos = router.getEnvironment().getNanoTime();
-            CallResult error = command.isWrite && command.error == null
-                    ? skippedWrites.findError(command.slots[0], command.index, command.inputStartOffset)
-                    : command.error;
+            CallResult error =
+                    command.isWrite && command.error == null ? skippedWrites.findError(command) : command.error;
             if (error != null) {
-                skippedWrites.addCause(command, command.slots[0], error);
+                skippedWrites.addCauses(command, error);
                 finishCommand(command, null, error.reply());
             } else {
                 Objects.requireNonNull(command.action).accept(command);

@@ -48,7 +48,7 @@ final class ReplyReservation {
 
     /** Returns whether the request may be sent. */
     boolean reserveExpectedReply(int ownerGroupId) {
-        if (credit == null || reservedBytes > 0) {
+        if (credit == null || reservedBytes > 0 || (request.isReserved && knownReplyBytes == 0)) {
             return true;
         }
         groupId = ownerGroupId;
