@@ -1,11 +1,11 @@
 package io.shardgate.router.connection;
 
-import java.util.OptionalInt;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.Router;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;

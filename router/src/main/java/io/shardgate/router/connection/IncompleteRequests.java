@@ -1,11 +1,11 @@
 package io.shardgate.router.connection;
 
-import java.util.stream.Stream;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.Router;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** Estimates the destination of a request from its first arguments. Only the priority of its credit may depend on that. */
 final class IncompleteRequests {

@@ -1,7 +1,5 @@
 package io.shardgate.router.connection;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongPredicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.Limits;
@@ -20,8 +18,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code INFO}, {@code COMMAND} and {@code CONFIG GET}: a router describes itself as one standalone Redis server. */
 final class ServerDescription {
@@ -71,7 +71,9 @@ final class ServerDescription {
             List<byte[]> descriptions = streamLowerCaseArguments(arguments, 2)
                     .map(name -> COMMAND_DESCRIPTIONS.getOrDefault(name, RespValues.NULL))
                     .toList();
-            long replyBytes = descriptions.stream().mapToLong(description -> description.length).sum();
+            long replyBytes = descriptions.stream()
+                    .mapToLong(description -> description.length)
+                    .sum();
             if (replyBytes > Limits.MAX_REPLY_BYTES) {
                 throw new CommandException(Limits.REPLY_TOO_LARGE_ERROR);
             }

@@ -1,9 +1,9 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.router.memory.CreditPool;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.Priority;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +129,9 @@ final class ReplyReservation {
         long copyCount = request.isOrdered && replyBytes >= AdmissionLimits.BULK_BYTES ? 2 : 1;
         long coveredBytes = replyBytes + (isArriving ? 0L : MAX_ENVELOPE_BYTES);
         long missingBytes = Math.max(MIN_RESERVED_BYTES, copyCount * coveredBytes) - reservedBytes;
-        if (missingBytes > 0 && !takeFromReserve(source, missingBytes) && !source.reserveBytes(missingBytes, isArriving)) {
+        if (missingBytes > 0
+                && !takeFromReserve(source, missingBytes)
+                && !source.reserveBytes(missingBytes, isArriving)) {
             return false;
         }
         reservedBytes += Math.max(0, missingBytes);

@@ -1,9 +1,9 @@
 package io.shardgate.router.memory;
 
-import java.util.List;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeSet;

@@ -1,6 +1,5 @@
 package io.shardgate.router.server;
 
-import java.util.OptionalInt;
 import io.netty.buffer.ByteBuf;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.WorkerLane;
@@ -12,6 +11,7 @@ import io.shardgate.router.connection.OutputWait;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.Priority;
 import java.util.ArrayDeque;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

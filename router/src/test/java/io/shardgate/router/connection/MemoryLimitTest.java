@@ -1,12 +1,12 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.RespWriter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
+import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
@@ -232,7 +232,8 @@ class MemoryLimitTest {
         RespWriter request = new RespWriter().writeArrayHeader(20);
         Stream.of(RouterFixture.splitArguments(arguments)).forEach(request::writeBulkString);
         RespRequestParser parser = new RespRequestParser();
-        assertThat(parser.parseRequest(Unpooled.wrappedBuffer(request.toByteArray()))).isNull();
+        assertThat(parser.parseRequest(Unpooled.wrappedBuffer(request.toByteArray())))
+                .isNull();
 
         assertThat(client.connection.estimateGroupId(parser)).hasValue(expectedGroupId);
     }

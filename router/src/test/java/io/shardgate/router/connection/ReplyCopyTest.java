@@ -1,14 +1,14 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.router.memory.ManualOwner;
-import io.shardgate.router.memory.CreditAccount;
-import io.shardgate.router.memory.CreditPool;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
+import io.shardgate.router.memory.ManualOwner;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +57,8 @@ class ReplyCopyTest {
         CreditPool pool = new CreditPool(1 << 20);
         CreditAccount holder = ManualOwner.exhaustPool(pool);
         RecordingClient client = new RecordingClient(fixture.router, pool);
-        assertThat(client.sendCommands("COMMAND INFO" + " get".repeat(1_000), "PING")).isEmpty();
+        assertThat(client.sendCommands("COMMAND INFO" + " get".repeat(1_000), "PING"))
+                .isEmpty();
 
         holder.closeAccount();
         client.serviceConnection();

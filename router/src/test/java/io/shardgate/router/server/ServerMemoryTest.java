@@ -1,6 +1,5 @@
 package io.shardgate.router.server;
 
-import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -41,7 +41,8 @@ class ServerMemoryTest {
     @Test
     void discardsAnOrderedReplyWithoutCreditBeforeDecodingIt() throws Exception {
         startServer(10, null);
-        fixture.publishReplyingGroup(new RespWriter().writeBulkString(new byte[BUDGET_BYTES]).takeBytes());
+        fixture.publishReplyingGroup(
+                new RespWriter().writeBulkString(new byte[BUDGET_BYTES]).takeBytes());
         blockDecoders();
         CreditAccount holder = ManualOwner.exhaustPool(fixture.server.getPool());
 

@@ -55,9 +55,7 @@ class TlsMemoryTest {
                     .join();
 
             assertThat(channel.isOpen()).isTrue();
-            assertThat(fixture.server.getUsedBytes())
-                    .as("the counted memory")
-                    .isGreaterThanOrEqualTo(MAX_RECORD_BYTES);
+            assertThat(fixture.server.getUsedBytes()).as("the counted memory").isGreaterThanOrEqualTo(MAX_RECORD_BYTES);
         }
     }
 
