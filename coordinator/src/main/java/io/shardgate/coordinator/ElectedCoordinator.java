@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -280,16 +281,18 @@ final class ElectedCoordinator {
         }
         Group group = admission.admitNode(node);
         boolean needsShardReports = false;
+LogPosition shardBase = null;
         if (group != null) {
             formatLevels.handleMemberHeartbeat(node);
             poolReplicator.handleMemberHeartbeat(group, node);
             supervisors.getSupervisor(group).handleHeartbeat(node);
             if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);
+shardBase = group.getShardBase();
                 recoveries.appointmentRepair.handlePrimaryHeartbeat(group, node);
             }
         }
-        registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds());
+        registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds(), shardBase);
     }
 
     private void handleAlert(Peer sender, PrimaryAlert alert) {

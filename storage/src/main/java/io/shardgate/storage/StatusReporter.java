@@ -1,5 +1,8 @@
 package io.shardgate.storage;
 
+import io.shardgate.storage.state.ShardPhase;
+import io.shardgate.storage.state.GroupState;
+import io.shardgate.core.topology.LogPosition;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -26,11 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a node's state to the coordinator and in gauges, and a follower's read load to its primary. */
 final class StatusReporter {
+/** A coordinator of an earlier release would take partial shard reports for complete ones. */
+private static final int PARTIAL_REPORT_FORMAT_LEVEL = 4;
+
+
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
     private final Map<Integer, Long> reportedReadCounts = new HashMap<>();
     private final Map<Integer, Long> reportedScannedKeyCounts = new HashMap<>();
+private @Nullable LogPosition shardBase;
 
     StatusReporter(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
@@ -68,7 +76,9 @@ final class StatusReporter {
                 () -> data.log().getBudget().getFollowerPinBytes());
     }
 
-    /** {@code moves} is present on a serving primary, which alone has shard reports. */
+    void setShardBase(@Nullable LogPosition shardBase) { this.shardBase = shardBase; }
+
+/** {@code moves} is present on a serving primary, which alone has shard reports. */
     Heartbeat createHeartbeat(
             boolean includesShards,
             @Nullable MoveManager moves,
@@ -77,7 +87,8 @@ final class StatusReporter {
             boolean isLagging) {
         LocalMember member = data.member();
         Role role = roles.getRole();
-        return new Heartbeat(
+        long shardBaseIndex = shardBase != null && shardBase.term() == member.getTerm() && data.state().getFormatLevel() >= PARTIAL_REPORT_FORMAT_LEVEL && includesShards ? shardBase.index() : 0;
+return new Heartbeat(
                 member.getNodeId(),
                 context.settings().address(),
                 member.getIncarnation(),
@@ -97,7 +108,7 @@ final class StatusReporter {
                 role instanceof Follower follower && follower.isPrimaryDisconnected(),
                 role instanceof Primary primary ? primary.getCommitStallNanos() / MILLISECOND : 0,
                 isShuttingDown,
-                includesShards && moves != null ? listShardReports(moves) : null,
+                includesShards && moves != null ? listShardReports(moves, shardBaseIndex) : null,
                 member.getDiskId(),
                 member.getJoinListVersion(),
                 member.getMinListVersion(),
@@ -117,7 +128,7 @@ final class StatusReporter {
                 member.isLogVerified(),
                 true,
                 member.getContinuity().getContinuityId(),
-                member.getContinuity().findMissingLogEnd());
+                member.getContinuity().findMissingLogEnd(), shardBaseIndex);
     }
 
     void reportReadLoad() {
@@ -148,9 +159,11 @@ final class StatusReporter {
                 .toList();
     }
 
-    private List<ShardReport> listShardReports(MoveManager moves) {
-        List<ShardReport> reports = new ArrayList<>();
-        for (ShardState shard : data.state().listShards()) {
+    private List<ShardReport> listShardReports(MoveManager moves, long baseIndex) { List<ShardReport> reports = new ArrayList<>();
+GroupState state = data.state();
+for (ShardState shard : state.getLastRemovalIndex() > baseIndex ? state.listKnownShards() : state.listShards()) {
+boolean hasChanged = shard.getChangeIndex() > baseIndex;
+if (!hasChanged && shard.getPhase() == ShardPhase.ABSENT) { continue; }
             reports.add(new ShardReport(
                     shard.getRoute(),
                     shard.getPhase().isOwner(),
@@ -162,7 +175,7 @@ final class StatusReporter {
                     shard.getWriteCount(),
                     moves.findProgress(shard),
                     shard.getScannedKeyCount(),
-                    shard.getLostRanges()));
+                    hasChanged ? shard.getLostRanges() : List.of()));
         }
         return reports;
     }

@@ -276,15 +276,12 @@ public final class TopologyCommands {
 
     /** A target discards an aborted import only when the source tells it to. */
     private boolean isAwaitedByImport(Group source) {
-        Set<Integer> formerShardIds = listReports(source)
-                .map(report -> report.route().shardId())
-                .filter(shardId -> state.getShard(shardId).getMoves().isEmpty())
-                .collect(Collectors.toSet());
+        
         return state.getGroups().values().stream()
                 .filter(group -> group.id != source.id)
                 .flatMap(TopologyCommands::listReports)
                 .anyMatch(report -> report.isImporting()
-                        && formerShardIds.contains(report.route().shardId()));
+                        && report.route().groupId() == source.id);
     }
 
     private static Stream<ShardReport> listReports(Group group) {

@@ -60,6 +60,7 @@ public final class MoveTracker {
     private final CoordinatorContext context;
     private final ClusterState state;
     public final ShardConflicts conflicts;
+private final ShardReportBases reportBases;
     private final NavigableMap<MoveKey, Move> moves = new TreeMap<>(MoveKey.ORDER);
     private final Map<Long, Move> movesByRequestId = new HashMap<>();
     private final ArrayDeque<Move> endedMoves = new ArrayDeque<>();
@@ -70,6 +71,7 @@ public final class MoveTracker {
         this.context = context;
         this.state = state;
         this.conflicts = new ShardConflicts(state);
+this.reportBases = new ShardReportBases(state);
         storedMoves.stream()
                 .sorted(Comparator.comparing(
                         stored -> new MoveKey(stored.summary().plan()), MoveKey.ORDER))
@@ -175,20 +177,21 @@ public final class MoveTracker {
 
     /** Returns whether the primary of {@code group} should send its shard reports now. */
     public boolean handlePrimaryHeartbeat(Group group, Heartbeat heartbeat) {
-        List<ShardReport> reports = heartbeat.shards();
+        List<ShardReport> reports = reportBases.completeReports(group, heartbeat);
         if (reports != null) {
             group.setShardReports(reports);
             reports.forEach(report -> highestMoveId = Math.max(highestMoveId, report.highestMoveId()));
             conflicts.compareReports(group, reports);
             reports.forEach(report -> handleReport(group, heartbeat.term(), report));
             endMovesOfDroppedShards(group, reports);
+reportBases.updateBase(group, heartbeat, reports);
         }
         for (Move move : group.listOutgoingMoves()) {
             if (context.getMillis() - move.getSentAtMillis() >= RESEND_INTERVAL_MILLIS) {
                 sendCommand(move);
             }
         }
-        return group.getShardReports() == null;
+        return group.getShardReports() == null || (reports == null && heartbeat.shards() != null);
     }
 
     public MoveStatus getStatus(Move move) {

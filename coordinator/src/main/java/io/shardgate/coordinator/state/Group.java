@@ -38,7 +38,10 @@ public final class Group {
     @Nullable
     List<ShardReport> shardReports;
 
-    private final Map<String, Node> nodes;
+/** The term and log index up to which the primary may omit unchanged state from its shard reports. */
+private @Nullable LogPosition shardBase;
+
+private final Map<String, Node> nodes;
     private final MetadataWriter writer;
     private GroupRecord stored;
     private boolean hasUnwrittenCommitFloor;
@@ -76,7 +79,11 @@ public final class Group {
         this.shardReports = shardReports;
     }
 
-    GroupRecord getRecord() {
+    public @Nullable LogPosition getShardBase() { return shardBase; }
+
+public void setShardBase(LogPosition shardBase) { this.shardBase = shardBase; }
+
+GroupRecord getRecord() {
         return stored;
     }
 

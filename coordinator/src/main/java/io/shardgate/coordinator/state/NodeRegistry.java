@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.HeartbeatAck;
@@ -79,14 +80,14 @@ public final class NodeRegistry {
         }
     }
 
-    public void acknowledgeHeartbeat(Node node, boolean needsShardReports, @Nullable List<Integer> contestedShardIds) {
+    public void acknowledgeHeartbeat(Node node, boolean needsShardReports, @Nullable List<Integer> contestedShardIds, @Nullable LogPosition shardBase) {
         boolean hasNewVerdict = node.isLagging() != node.getHeartbeat().isLagging();
         if (needsShardReports
                 || hasNewVerdict
                 || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
             node.acknowledgedAtMillis = context.getMillis();
             node.sendMessage(new HeartbeatAck(
-                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds));
+                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds, shardBase));
         }
     }
 

@@ -53,6 +53,7 @@ public sealed interface ControlMessage extends Message {
      *     had made durable; 0 from an earlier release
      * @param missingLogEnd an entry that an earlier process had made durable, and that the log did not reach at the
      *     start; absent once the log is verified
+     * @param shardBaseIndex if positive, {@code shards} omits the former shards and the lost ranges that no later entry has changed
      */
     @Tag(70)
     record Heartbeat(
@@ -95,7 +96,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(28) boolean isLogVerified,
             @Tag(29) boolean excludesBlankFollowers,
             @Tag(66) long continuityId,
-            @Tag(67) @Nullable LogPosition missingLogEnd)
+            @Tag(67) @Nullable LogPosition missingLogEnd,
+@Tag(140) long shardBaseIndex)
             implements ControlMessage {}
 
     /**
@@ -132,14 +134,15 @@ public sealed interface ControlMessage extends Message {
      * coordinator again, so the coordinator acknowledges a heartbeat at least every 700 ms.
      *
      * @param contestedShardIds the shards that two groups claim, and that no node may serve; null keeps the node's list
+     * @param shardBase to a primary, its term and the highest {@link Heartbeat#shardBaseIndex} that this coordinator accepts
      */
     @Tag(72)
     record HeartbeatAck(
             @Tag(1) boolean needsShardReports,
             @Tag(10) boolean isLagging,
             @Tag(11) @Nullable ClockReading clock,
-            @Tag(60) @Nullable List<Integer> contestedShardIds)
-            implements ControlMessage {}
+            @Tag(60) @Nullable List<Integer> contestedShardIds,
+@Tag(70) @Nullable LogPosition shardBase) implements ControlMessage {}
 
     /** Tells a process that asks to join which version of the member list its heartbeats must name. */
     @Tag(86)
@@ -374,5 +377,7 @@ public sealed interface ControlMessage extends Message {
             @Tag(8) long writeCount,
             @Tag(9) @Nullable MoveProgress move,
             @Tag(10) long scannedKeyCount,
-            @Tag(11) List<SequenceRange> lostRanges) {}
+            @Tag(11) List<SequenceRange> lostRanges) {
+public ShardReport withLostRanges(List<SequenceRange> ranges) {
+return new ShardReport(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, ranges); } }
 }

@@ -57,7 +57,11 @@ public final class GroupState {
     private final int maxFormatLevel;
     private final LogCursor cursor;
     private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
-    private final List<ShardState> shards = new ArrayList<>();
+    private final List<ShardState> knownShards = new ArrayList<>();
+
+/** Those of {@link #knownShards} that are not absent. A change replaces the list. */
+private List<ShardState> shards = List.of();
+
     /** The index of the last entry that has taken effect. */
     private long commitIndex;
 
@@ -67,6 +71,7 @@ public final class GroupState {
     private int formatLevel;
     private @Nullable Exclusion exclusion;
     private long changeCount;
+private long lastRemovalIndex;
     private boolean isAdvancing;
     private int pendingStoreCount;
 
@@ -115,9 +120,16 @@ public final class GroupState {
         return shard != null && shard.phase.hasStore() && shard.getStoreId().equals(storeId) ? shard : null;
     }
 
-    public List<ShardState> listShards() {
+    /** Returns the shards that the group holds or is receiving. */
+public List<ShardState> listShards() {
         return shards;
     }
+
+/** Also returns the former shards, whose number grows with the group's history. Periodic work must not use it. */
+public List<ShardState> listKnownShards() { return knownShards; }
+
+/** Returns the highest {@link ShardState#getChangeIndex} that an absent shard has had. */
+public long getLastRemovalIndex() { return lastRemovalIndex; }
 
     /** Returns the shards of which this member needs a store, and has no intact one. */
     public List<ShardState> listDamagedShards() {
@@ -135,7 +147,7 @@ public final class GroupState {
                 log.getTerms().listStarts(commitIndex),
                 replayIndex,
                 getRecoveryTerm(),
-                shards.stream().map(ShardState::createSnapshot).toList(),
+                knownShards.stream().map(ShardState::createSnapshot).toList(),
                 recoveries,
                 formatLevel,
                 pools,
@@ -144,12 +156,15 @@ public final class GroupState {
 
     /** Replaces the state. A shard whose store the node lacks is damaged. */
     public void restoreSnapshot(GroupSnapshot snapshot) {
-        shards.clear();
+        knownShards.clear();
         shardsById.clear();
         snapshot.shards().forEach(saved -> attachReplica(addShard(new ShardState(saved))));
         formatLevel = Math.max(FormatLevels.MIN_SUPPORTED, snapshot.formatLevel());
         pools = Objects.requireNonNullElse(snapshot.pools(), PoolCatalog.EMPTY);
         commitIndex = snapshot.index();
+lastRemovalIndex = commitIndex;
+knownShards.forEach(shard -> shard.changeIndex = commitIndex);
+updateShardList();
         exclusion = snapshot.exclusion();
         knownCommitIndex = commitIndex;
         recoveries = snapshot.listAllRecoveries();
@@ -291,9 +306,7 @@ public final class GroupState {
             raiseFormatLevel(entry.formatLevel());
         }
         if (entry.restartSequence() != 0) {
-            shards.stream()
-                    .filter(shard -> shard.phase != ShardPhase.ABSENT)
-                    .forEach(shard -> shard.restartSequence = entry.restartSequence());
+            shards.forEach(shard -> shard.restartSequence = entry.restartSequence());
         }
     }
 
@@ -398,7 +411,11 @@ public final class GroupState {
         boolean wasDamaged = shard.isDamaged();
         boolean wasUnknown = shard.route.generation() == 0;
         boolean hadStore = shard.phase.hasStore();
-        transition.accept(shard);
+        boolean wasAbsent = shard.phase == ShardPhase.ABSENT;
+transition.accept(shard);
+shard.changeIndex = commitIndex;
+if (shard.phase == ShardPhase.ABSENT) { lastRemovalIndex = commitIndex; }
+if (wasAbsent != (shard.phase == ShardPhase.ABSENT)) { updateShardList(); }
         if (!hadStore) {
             // A salvage finds a shard only in the saved state.
             changeCount++;
@@ -447,7 +464,9 @@ public final class GroupState {
 
     private ShardState addShard(ShardState shard) {
         shardsById.put(ShardIds.computeHashKey(shard.getShardId()), shard);
-        shards.add(shard);
-        return shard;
-    }
+        knownShards.add(shard); return shard; }
+
+private void updateShardList() {
+shards = knownShards.stream().filter(shard -> shard.phase != ShardPhase.ABSENT).toList();
+}
 }

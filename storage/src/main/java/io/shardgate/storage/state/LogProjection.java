@@ -33,8 +33,7 @@ public final class LogProjection {
         index = data.state().getCommitIndex();
         recoveryTerm = data.state().getRecoveryTerm();
         data.state()
-                .listShards()
-                .forEach(shard -> shardsById.put(shard.getShardId(), new ShardState(shard.createSnapshot())));
+                .listKnownShards().forEach(shard -> shardsById.put(shard.getShardId(), new ShardState(shard.createSnapshot())));
     }
 
     /** Returns the index of the last entry that the projection includes. */
