@@ -155,7 +155,7 @@ final class FakeNode extends RecordingPeer {
                 isVerified,
                 !isEarlierRelease,
                 0,
-                null));
+                null, 0));
     }
 
     @Override

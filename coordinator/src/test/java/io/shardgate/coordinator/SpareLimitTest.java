@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class SpareLimitTest {
     @Test
-    void rebuildsThreeMembersAtATimeEvenAfterAnElection() {
-        FakeCluster cluster = FakeCluster.createRunning(40, 40);
+    void smallClusterRebuildsThreeMembersAtATimeEvenAfterAnElection() {
+        FakeCluster cluster = FakeCluster.createRunning(20, 20);
         List<FakeNode> spares = IntStream.range(0, 4)
                 .mapToObj(index -> cluster.startBlank("spare-" + index, "spare-" + index + ":1"))
                 .toList();

@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.local.AddGroupCommand;
 import io.shardgate.cli.local.ClusterUpCommand;
 import io.shardgate.cli.local.DirectoryOption;
 import io.shardgate.cli.local.IncompleteBackupOption;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Run a local cluster, or initialize, upgrade or restore a deployed one.",
-        subcommands = ClusterUpCommand.class)
+        subcommands = {ClusterUpCommand.class, AddGroupCommand.class})
 public final class ClusterCommand {
     @Command(name = "start-node", description = "Start one stopped process of a local cluster.")
     void startNode(

@@ -14,9 +14,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * The processes and ports of a local cluster, fixed when it is created.
+ * The processes and ports of a local cluster. No port changes when a group is added.
  *
- * @param placement absent in the file of a cluster that an earlier release created, like {@code pools}
+ * @param placement absent in the file of a cluster that an earlier release created, like {@code pools} and {@code addedGroups}
  */
 public record ClusterLayout(
         int groupCount,
@@ -24,13 +24,17 @@ public record ClusterLayout(
         int shardCount,
         int basePort,
         LocalPlacement placement,
-        List<PoolSpecification> pools) {
-    static final int COORDINATOR_COUNT = 3;
+        List<PoolSpecification> pools, AddedGroups addedGroups) {
+/** The groups of {@code cluster add-group}. {@code isLastPending} holds until the coordinator has confirmed the last one. */
+public record AddedGroups(int count, boolean isLastPending) { static final AddedGroups NONE = new AddedGroups(0, false); }
+
+static final int COORDINATOR_COUNT = 3;
     static final int MEMBER_COUNT = 3;
 
     public ClusterLayout {
         placement = Objects.requireNonNullElse(placement, LocalPlacement.NONE);
         pools = Objects.requireNonNullElse(pools, List.of());
+addedGroups = Objects.requireNonNullElse(addedGroups, AddedGroups.NONE);
         requireRange("--groups", groupCount, Slots.SLOT_COUNT);
         requireRange("--routers", routerCount, Ports.MAX_PORT);
         requireRange("--shards", shardCount, Slots.SLOT_COUNT);
@@ -38,7 +42,7 @@ public record ClusterLayout(
                 shardCount,
                 pools,
                 placement.regions().stream().limit(groupCount).toList());
-        int portCount = countPorts(groupCount, routerCount) + placement.spareCount() * Role.STORAGE.getPortCount();
+        int portCount = countPorts(groupCount + addedGroups.count(), routerCount) + placement.spareCount() * Role.STORAGE.getPortCount();
         if (basePort < 1 || basePort > Ports.MAX_PORT - portCount + 1) {
             throw new CliException("--base-port is %d, but the cluster needs %d consecutive ports between 1 and %d"
                     .formatted(basePort, portCount, Ports.MAX_PORT));
@@ -49,7 +53,15 @@ public record ClusterLayout(
         this(groupCount, routerCount, shardCount, basePort, LocalPlacement.NONE, List.of());
     }
 
-    public static int countPorts(int groupCount, int routerCount) {
+    public ClusterLayout(int groupCount, int routerCount, int shardCount, int basePort, LocalPlacement placement, List<PoolSpecification> pools) {
+this(groupCount, routerCount, shardCount, basePort, placement, pools, AddedGroups.NONE); }
+
+ClusterLayout withAddedGroups(int count, boolean isLastPending) {
+return new ClusterLayout(groupCount, routerCount, shardCount, basePort, placement, pools, new AddedGroups(count, isLastPending)); }
+
+int countAllGroups() { return groupCount + addedGroups.count(); }
+
+public static int countPorts(int groupCount, int routerCount) {
         return routerCount * Role.ROUTER.getPortCount()
                 + COORDINATOR_COUNT * Role.COORDINATOR.getPortCount()
                 + groupCount * MEMBER_COUNT * Role.STORAGE.getPortCount();
@@ -69,19 +81,15 @@ public record ClusterLayout(
         IntStream.range(0, COORDINATOR_COUNT)
                 .forEach(index ->
                         appendNode(nodes, "coordinator-" + index, Role.COORDINATOR, placement.getLocation(index)));
-        for (int groupId = 0; groupId < groupCount; groupId++) {
-            for (int position = 0; position < MEMBER_COUNT; position++) {
-                appendNode(
-                        nodes,
-                        listMemberIds(groupId).get(position),
-                        Role.STORAGE,
-                        placement.getMemberLocation(groupId, position));
-            }
-        }
+        IntStream.range(0, groupCount).forEach(groupId -> appendMembers(nodes, groupId));
         IntStream.range(0, placement.spareCount())
                 .forEach(index -> appendNode(nodes, "spare-" + index, Role.STORAGE, placement.getLocation(index)));
-        return nodes;
+        IntStream.range(groupCount, countAllGroups()).forEach(groupId -> appendMembers(nodes, groupId));
+return nodes;
     }
+
+private void appendMembers(List<LocalNode> nodes, int groupId) {
+for (int position = 0; position < MEMBER_COUNT; position++) { appendNode( nodes, listMemberIds(groupId).get(position), Role.STORAGE, placement.getMemberLocation(groupId, position)); } }
 
     public List<String> listAddresses(Role role) {
         return listNodes().stream()

@@ -62,8 +62,7 @@ record ClusterRequest(
                     layout.routerCount(),
                     layout.shardCount(),
                     basePort,
-                    layout.placement(),
-                    layout.pools());
+                    layout.placement(), layout.pools(), layout.addedGroups());
         }
         if (isRunning) {
             settings.forEach((name, value) -> {

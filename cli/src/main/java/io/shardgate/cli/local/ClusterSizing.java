@@ -38,7 +38,7 @@ public record ClusterSizing(
      * @param requestedBytes the memory of the whole cluster, which overrides that rule
      */
     static ClusterSizing computeSizing(ClusterLayout layout, Machine machine, @Nullable Long requestedBytes) {
-        int storageCount = layout.groupCount() * ClusterLayout.MEMBER_COUNT
+        int storageCount = layout.countAllGroups() * ClusterLayout.MEMBER_COUNT
                 + layout.placement().spareCount();
         int processCount = ClusterLayout.COORDINATOR_COUNT + storageCount + layout.routerCount();
         int storageShareCount = storageCount * SHARES_PER_STORAGE_NODE;

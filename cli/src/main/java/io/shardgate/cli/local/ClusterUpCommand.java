@@ -224,7 +224,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
                 Coordinators: %s
                 Status page:  %s%s""".formatted(
                         cluster.getDirectory().getRoot(),
-                        layout.groupCount(),
+                        layout.countAllGroups(),
                         layout.shardCount()
                                 + layout.pools().stream()
                                         .mapToInt(PoolSpecification::shardCount)

@@ -16,7 +16,9 @@ public record LaunchConfiguration(
         boolean isInitialized) {
     static final int FORMAT_VERSION = 1;
 
-    LaunchConfiguration markInitialized() {
+    LaunchConfiguration withLayout(ClusterLayout newLayout, ClusterSizing newSizing) { return new LaunchConfiguration(formatVersion, newLayout, newSizing, settings, isInitialized); }
+
+LaunchConfiguration markInitialized() {
         return new LaunchConfiguration(formatVersion, layout, sizing, settings, true);
     }
 }

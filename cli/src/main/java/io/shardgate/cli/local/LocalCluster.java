@@ -254,7 +254,7 @@ public final class LocalCluster {
     }
 
     /** Limits the JVMs that are starting at once, so that those already running are not starved into timeouts. */
-    private void startProcesses(
+    void startProcesses(
             List<LocalNode> nodes, LaunchConfiguration configuration, Map<String, ProcessHandle> running)
             throws IOException {
         int concurrentCount =
@@ -278,7 +278,7 @@ public final class LocalCluster {
     }
 
     /** A process that was just killed can hold its ports while the kernel frees its memory. */
-    private static void requireFreePorts(List<LocalNode> nodes) {
+    static void requireFreePorts(List<LocalNode> nodes) {
         Deadline deadline = new Deadline(PORT_RELEASE_TIMEOUT);
         for (LocalNode node : nodes) {
             for (int offset = 0; offset < node.role().getPortCount(); offset++) {

@@ -3,7 +3,7 @@ package io.shardgate.cli.process;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Checks the name of a zone or region. An empty one, as from an unset shell variable, would disable the placement checks. */
+/** Checks the name of a host, zone or region. An empty one, as from an unset shell variable, would disable the placement checks. */
 public final class LocationNameConverter implements ITypeConverter<String> {
     @Override
     public String convert(String name) {

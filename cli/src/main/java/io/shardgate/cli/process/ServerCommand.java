@@ -59,6 +59,9 @@ public abstract class ServerCommand implements Runnable {
             description = "The region of this host.")
     private String region = "";
 
+@Option(names = "--host", paramLabel = "NAME", converter = LocationNameConverter.class, description = "The machine of this process, for placement and copy limits. Default: the advertised host.")
+private String host = "";
+
     @Option(names = "--log-file", paramLabel = "FILE", description = "Log to this rotated file instead of stderr.")
     private @Nullable Path logFile;
 
@@ -89,7 +92,7 @@ public abstract class ServerCommand implements Runnable {
                 Objects.requireNonNullElse(advertisedAddress, listenAddress),
                 coordinators,
                 resources,
-                new Location(region, zone));
+                new Location(region, zone, host));
         ProcessRunner.runUntilExit(() -> startProcess(settings, resources));
     }
 

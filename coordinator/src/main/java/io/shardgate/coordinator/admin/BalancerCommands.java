@@ -39,7 +39,11 @@ public final class BalancerCommands {
         return new AdminResult.Balancer(balancer.getStatus());
     }
 
-    AdminResult previewBalancer() {
+    AdminResult rebalanceGroups(long requestId) throws AdminCommandException {
+if (!state.isInitialized()) { throw new AdminCommandException("the cluster has no shards; run 'cluster init' first"); }
+return balancer.pollRebalance(requestId); }
+
+AdminResult previewBalancer() {
         return new AdminResult.Plan(balancer.previewMoves());
     }
 

@@ -92,7 +92,7 @@ public final class TopologyCommands {
             }
             members.add(member);
         }
-        PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
+        PlacementPolicy.requireSeparation(state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
         if (state.isInitialized() && !state.getRecord().hasPlacedShards()) {
             PoolPlacement.requireNodeDescriptors(
                     state, nodeIds, state.getShards().size());
@@ -164,7 +164,7 @@ public final class TopologyCommands {
             throw new AdminCommandException("the shards of groupId=" + group.id + " do not fit: " + shortage);
         }
         List<Member> members = PlacementPolicy.substituteMember(group, oldNodeId, newMember);
-        PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
+        PlacementPolicy.requireSeparation(state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
         if (formerMember == null && group.getAllocatedTerm() > 0 && !group.hasQuorumWithout(oldNodeId)) {
             return new Pending(
                     "the other two members of groupId=" + group.id + " must be verified: " + group.describeProblem());

@@ -1,5 +1,8 @@
 package io.shardgate.coordinator.balance;
 
+import org.jspecify.annotations.Nullable;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.coordinator.state.HostCopies;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.balance.BalanceModel.GroupEstimate;
@@ -82,6 +85,7 @@ public final class Balancer {
     private final MoveTracker tracker;
     private final LoadSampler sampler;
     private String lastDecision = "no decision yet";
+private @Nullable Rebalance rebalance;
 
     public Balancer(CoordinatorContext context, ClusterState state, MoveTracker tracker) {
         this.context = context;
@@ -94,7 +98,15 @@ public final class Balancer {
         sampler.origins.recordReport(router, report, context.getMillis());
     }
 
-    void runRound() {
+    /** Starts or joins a rebalance, and returns its progress or result. */
+public AdminResult pollRebalance(long requestId) {
+if (rebalance == null || !(isRebalancing() || rebalance.hasResultFor(requestId))) { rebalance = new Rebalance(context.getMillis()); }
+return rebalance.pollResult(requestId, context.getMillis());
+}
+
+private boolean isRebalancing() { return rebalance != null && rebalance.isRunning(context.getMillis()); }
+
+void runRound() {
         sampler.closeIntervalIfDue();
         Map<String, BalanceModel> models = createModels();
         if (state.getRecord().isBalancerEnabled()) {
@@ -108,7 +120,9 @@ public final class Balancer {
                     .findFirst()
                     .orElseGet(() -> describeMeasurement("no move is needed"));
         }
-        listPlannedMoves(models).forEach(this::startMove);
+        HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
+listPlannedMoves(models).forEach(planned -> startMove(planned, copies));
+if (isRebalancing()) { requireNonNull(rebalance).finishRound(state.getGroups().values(), waitReasons); }
     }
 
     /** Plans to the end, as if the present state had lasted and each move completed. Changes nothing. */
@@ -166,7 +180,7 @@ public final class Balancer {
     /** A full disk cannot wait until the load is known. */
     private List<RegionalGoal> listGoals(String region) {
         return Stream.of(Goal.values())
-                .filter(goal -> goal == Goal.SPACE || sampler.getRemainingWarmUpMillis() == 0)
+                .filter(goal -> goal == Goal.SPACE || isRebalancing() || sampler.getRemainingWarmUpMillis() == 0)
                 .map(goal -> new RegionalGoal(region, goal))
                 .toList();
     }
@@ -184,9 +198,9 @@ public final class Balancer {
                         !group.getMoves().isEmpty() && getRegionKey(group).equals(goal.region()))
                 .flatMap(group -> group.getMoves().stream())
                 .toList();
-        boolean isEnabled = state.getRecord().isBalancerEnabled();
-        // A source frees its space some time after the end of a move, so each further move for space waits again.
-        boolean wasActive = hysteresis.isActive && goal.goal() != Goal.SPACE;
+        boolean isEnabled = state.getRecord().isBalancerEnabled() || isRebalancing();
+// A source frees its space some time after the end of a move, so each further move for space waits again.
+        boolean wasActive = (hysteresis.isActive || isRebalancing()) && goal.goal() != Goal.SPACE;
         hysteresis.isActive =
                 wasActive && isEnabled && runningMoves.stream().anyMatch(move -> move.initiator == Initiator.BALANCER);
         if (!planner.needsMoves(wasActive)) {
@@ -233,9 +247,12 @@ public final class Balancer {
                 : decision + "; a change of load counts after " + sampler.getPersistenceMillis() / 1000 + " s";
     }
 
-    private void startMove(PlannedMove planned) {
+    private void startMove(PlannedMove planned, HostCopies copies) {
+List<Group> groups = Stream.of(planned.sourceGroupId(), planned.targetGroupId()).map(state.getGroups()::get).toList();
         // An earlier move of this round may have used the target's last file descriptors.
-        if (isEligibleTarget(planned.shardId(), planned.targetGroupId())) {
+        if (isEligibleTarget(planned.shardId(), planned.targetGroupId()) && groups.stream().allMatch(copies::canAddCopy)) {
+groups.forEach(copies::addCopy);
+if (isRebalancing()) { requireNonNull(rebalance).countStartedMove(); }
             lastDecision = "moving shardId=" + planned.shardId() + " to groupId=" + planned.targetGroupId() + ": "
                     + planned.reason();
             LOGGER.info("{}", lastDecision);
@@ -290,7 +307,10 @@ public final class Balancer {
     /** Returns one model for each region. */
     private Map<String, BalanceModel> createModels() {
         Map<Integer, GroupEstimate> estimates = new TreeMap<>();
-        listGroups().forEach(group -> estimates.put(group.id, estimateGroup(group)));
+        HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
+listGroups().forEach(group -> estimates.put(group.id, estimateGroup(group, copies)));
+long cooldownMillis = isRebalancing() ? context.getMillis() - requireNonNull(rebalance).startMillis : getCooldownMillis();
+boolean usesCurrentLoad = isRebalancing();
         for (Shard shard : state.getShards()) {
             int groupId = shard.getMoves().isEmpty()
                     ? shard.getRoute().groupId()
@@ -298,12 +318,12 @@ public final class Balancer {
             boolean isMovable = shard.getMoves().isEmpty()
                     && shard.isActivated()
                     && !state.shardPins.isPinned(shard.id)
-                    && context.getMillis() - shard.getLastMoveEndedAtMillis() >= getCooldownMillis();
+                    && context.getMillis() - shard.getLastMoveEndedAtMillis() >= cooldownMillis;
             GroupEstimate estimate = estimates.get(groupId);
             if (estimate != null) {
                 SustainedLoad load = shard.load.sustained;
                 estimate.addShard(new ShardEstimate(
-                        shard.id, load.getSustainedRate(), load.getLatestRate(), shard.getSizeBytes(), isMovable));
+                        shard.id, usesCurrentLoad ? shard.load.getOperationsPerSecond() : load.getSustainedRate(), usesCurrentLoad ? shard.load.getOperationsPerSecond() : load.getLatestRate(), shard.getSizeBytes(), isMovable));
             }
         }
         Map<String, BalanceModel> models = new TreeMap<>();
@@ -321,9 +341,9 @@ public final class Balancer {
         return models;
     }
 
-    private GroupEstimate estimateGroup(Group group) {
+    private GroupEstimate estimateGroup(Group group, HostCopies copies) {
         GroupEstimate estimate = new GroupEstimate(
-                group.id, context.settings.maxMovesPerGroup() - group.getMoves().size());
+                group.id, copies.canAddCopy(group) ? context.settings.maxMovesPerGroup() - group.getMoves().size() : 0);
         group.listNodes(Node::isRunning).stream()
                 .flatMap(node -> Stream.ofNullable(node.getHeartbeat().capacity()))
                 .min(Comparator.comparingLong(capacity -> capacity.freeBytes() - capacity.minFreeBytes()))

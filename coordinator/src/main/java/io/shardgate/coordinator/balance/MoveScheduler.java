@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.balance;
 
+import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.move.MoveTargets;
 import io.shardgate.coordinator.move.MoveTracker;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -84,9 +85,10 @@ public final class MoveScheduler {
     }
 
     private void startEvacuations() {
+HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
         for (Group group : state.getGroups().values()) {
             abortMisdirectedMoves(group);
-            evacuateShards(group);
+            evacuateShards(group, copies);
         }
     }
 
@@ -102,7 +104,7 @@ public final class MoveScheduler {
     }
 
     /** Moves the shards that must leave {@code source}: all if it is draining, and otherwise those bound to another region. */
-    private void evacuateShards(Group source) {
+    private void evacuateShards(Group source, HostCopies copies) {
         int maxMoveCount = context.settings.maxMovesPerGroup();
         for (int shardId : source.getShardIds()) {
             Shard shard = state.getShard(shardId);
@@ -114,8 +116,9 @@ public final class MoveScheduler {
                     || context.getMillis() - shard.getLastMoveEndedAtMillis() < RETRY_DELAY_MILLIS) {
                 continue;
             }
-            Group target = RegionRules.listEvacuationTargets(state, shard).stream()
-                    .filter(group -> group.getMoves().size() < maxMoveCount && group.isHealthy())
+            if (!copies.canAddCopy(source)) { return; }
+Group target = RegionRules.listEvacuationTargets(state, shard).stream()
+                    .filter(group -> group.getMoves().size() < maxMoveCount && group.isHealthy()).filter(copies::canAddCopy)
                     .filter(group ->
                             MoveTargets.findRefusal(state, shard, group).isEmpty())
                     .min(Comparator.comparingLong((Group group) -> tracker.countAbortedMoves(shard, group))
@@ -128,6 +131,8 @@ public final class MoveScheduler {
             }
             tracker.startMove(
                     new MoveShard(shardId, target.id), source.isDraining() ? Initiator.DRAIN : Initiator.POOL, 0);
+copies.addCopy(source);
+copies.addCopy(target);
         }
     }
 

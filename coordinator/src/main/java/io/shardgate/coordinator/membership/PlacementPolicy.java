@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.coordinator.state.NodeHosts;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.core.topology.Location;
@@ -30,9 +31,9 @@ public final class PlacementPolicy {
     private PlacementPolicy() {}
 
     /** Throws for the first conflict among {@code members} that the operator has not allowed. */
-    public static void requireSeparation(List<Member> members, boolean allowsSharedHost, boolean allowsSharedZone)
+    public static void requireSeparation(NodeHosts hosts, List<Member> members, boolean allowsSharedHost, boolean allowsSharedZone)
             throws AdminCommandException {
-        for (Conflict conflict : listConflicts(members)) {
+        for (Conflict conflict : listConflicts(hosts, members)) {
             if (!(conflict.domain() == FailureDomain.HOST ? allowsSharedHost : allowsSharedZone)) {
                 throw new AdminCommandException(
                         conflict.description() + "; pass " + conflict.domain().overrideOption + " to accept that");
@@ -60,10 +61,10 @@ public final class PlacementPolicy {
     /** Orders spares by their conflicts. One in the zone of {@code oldMember} comes first among equals, which keeps the zones' sizes. */
     public static Comparator<Member> createSpareOrder(Group group, Member oldMember) {
         return Comparator.comparingInt(
-                        (Member spare) -> listConflicts(substituteMember(group, oldMember.nodeId(), spare))
+                        (Member spare) -> listConflicts(group.hosts, substituteMember(group, oldMember.nodeId(), spare))
                                 .size())
                 .thenComparing(spare -> !spare.getLocation().equals(oldMember.getLocation()))
-                .thenComparing(Member::nodeId);
+                ;
     }
 
     /**
@@ -84,7 +85,7 @@ public final class PlacementPolicy {
         List<Member> members = group.getMembership().members();
         return members.stream().map(Member::getLocation).distinct().count() == 1
                 ? Optional.empty()
-                : describeConflicts(members, FailureDomain.ZONE).stream().findFirst();
+                : describeConflicts(group.hosts, members, FailureDomain.ZONE).stream().findFirst();
     }
 
     /** The first member of a new group becomes its primary, so the zone with the fewest primaries comes first. */
@@ -105,8 +106,8 @@ public final class PlacementPolicy {
 
     private static Optional<String> findAddedConflict(
             Group group, Member oldMember, Member newMember, FailureDomain domain) {
-        List<String> before = describeConflicts(group.getMembership().members(), domain);
-        List<String> after = describeConflicts(substituteMember(group, oldMember.nodeId(), newMember), domain);
+        List<String> before = describeConflicts(group.hosts, group.getMembership().members(), domain);
+        List<String> after = describeConflicts(group.hosts, substituteMember(group, oldMember.nodeId(), newMember), domain);
         return after.size() <= before.size()
                 ? Optional.empty()
                 : after.stream()
@@ -114,26 +115,26 @@ public final class PlacementPolicy {
                         .findFirst();
     }
 
-    private static List<String> describeConflicts(List<Member> members, FailureDomain domain) {
-        return listConflicts(members).stream()
+    private static List<String> describeConflicts(NodeHosts hosts, List<Member> members, FailureDomain domain) {
+        return listConflicts(hosts, members).stream()
                 .filter(conflict -> conflict.domain() == domain)
                 .map(Conflict::description)
                 .toList();
     }
 
-    private static List<Conflict> listConflicts(List<Member> members) {
+    private static List<Conflict> listConflicts(NodeHosts hosts, List<Member> members) {
         List<Conflict> conflicts = new ArrayList<>();
         for (int index = 0; index < members.size(); index++) {
             for (Member second : members.subList(index + 1, members.size())) {
-                addConflicts(members.get(index), second, conflicts);
+                addConflicts(hosts, members.get(index), second, conflicts);
             }
         }
         return conflicts;
     }
 
-    private static void addConflicts(Member first, Member second, List<Conflict> conflicts) {
-        String host = extractHost(first);
-        if (host.equals(extractHost(second)) && !host.matches("localhost|127(\\.\\d+){3}|\\[?::1]?")) {
+    private static void addConflicts(NodeHosts hosts, Member first, Member second, List<Conflict> conflicts) {
+        String host = hosts.findHostName(first);
+if (host != null && host.equals(hosts.findHostName(second))) {
             conflicts.add(new Conflict(FailureDomain.HOST, describeSharing(first, second, "host=" + host)));
         }
         Location location = first.getLocation();
@@ -154,7 +155,4 @@ public final class PlacementPolicy {
                 + ", whose loss would take two copies of the data";
     }
 
-    private static String extractHost(Member member) {
-        return member.address().replaceFirst(":\\d+$", "").toLowerCase(Locale.ROOT);
-    }
 }

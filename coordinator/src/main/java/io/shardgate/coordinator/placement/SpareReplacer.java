@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.placement;
 
+import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.membership.PlacementPolicy;
 import io.shardgate.coordinator.placement.MemberOutages.Outage;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -23,8 +24,10 @@ import java.util.stream.Collectors;
 
 /** Replaces members that stay down with spares; see journal/zones-and-spares.md. */
 final class SpareReplacer {
-    /** Members that are rebuilt for any other reason count too, because all copies share the network. */
-    private static final int MAX_REBUILD_COUNT = 3;
+    /** All copies share the network between the hosts, so this share of the members may be rebuilt at once. */
+private static final int MAX_REBUILD_PERCENT = 5;
+
+private static final int MIN_REBUILD_LIMIT = 3;
 
     /** A node that has just started may be meant for {@code group add}, or may be in a restart loop. */
     private static final long MIN_SPARE_UPTIME_MILLIS = 60_000;
@@ -76,11 +79,14 @@ final class SpareReplacer {
                     + "; use 'node replace' for those that will not return");
             return;
         }
-        for (Outage outage : outages.listOutages()) {
+        if (outages.listOutages().isEmpty()) { return; }
+HostCopies copies = HostCopies.countRebuilds(context, state, node -> !outages.isDown(node.getId()));
+List<Node> spares = new ArrayList<>(listSpares());
+for (Outage outage : outages.listOutages()) {
             String nodeId = outage.member().nodeId();
             if (outage.group().getMembership().hasMember(nodeId)) {
                 findGroupProblem(outage)
-                        .or(() -> tryReplacement(outage))
+                        .or(() -> tryReplacement(outage, spares, copies))
                         .ifPresent(reason -> waitReasons.add(
                                 "group " + outage.group().id + ": the replacement of " + nodeId + " waits: " + reason));
             }
@@ -98,12 +104,12 @@ final class SpareReplacer {
     }
 
     /** Starts the replacement, or returns why it waits. */
-    private Optional<String> tryReplacement(Outage outage) {
-        List<Node> spares = listSpares();
+    private Optional<String> tryReplacement(Outage outage, List<Node> spares, HostCopies copies) {
+
+int maxRebuildCount = Math.max(MIN_REBUILD_LIMIT, 3 * state.getGroups().size() * MAX_REBUILD_PERCENT / 100);
         Optional<Node> best = spares.stream()
                 .filter(spare -> findSpareProblem(outage, spare).isEmpty())
-                .min(Comparator.comparing(
-                        Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member())));
+                .min(Comparator.comparing(Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member()).thenComparingInt(copies::getCopyCount).thenComparing(Member::nodeId)));
         String downtime = "it has been down for "
                 + Math.max(outage.downMillis(), StoredDowntimes.getStoredMillis(outage)) / 1_000 + " s";
         if (spares.isEmpty()) {
@@ -115,10 +121,13 @@ final class SpareReplacer {
                     .collect(Collectors.joining("; ", "no spare is eligible: ", "")));
         } else if (outage.downMillis() < replaceAfterMillis && !downtimes.isOverdue(outage)) {
             return Optional.of(downtime + ", and --replace-after is " + Math.ceilDiv(replaceAfterMillis, 1_000) + " s");
-        } else if (countRebuilds() >= MAX_REBUILD_COUNT) {
-            return Optional.of(countRebuilds() + " members are being rebuilt, and the limit is " + MAX_REBUILD_COUNT);
-        }
-        return replaceMember(outage.group(), outage.member().nodeId(), best.get(), downtime);
+        } else if (copies.getRebuildCount() >= maxRebuildCount) {
+return Optional.of(copies.getRebuildCount() + " members are being rebuilt, and the limit is " + maxRebuildCount); }
+Node spare = best.get();
+Optional<String> waitReason = copies.findReachedLimit(PlacementPolicy.substituteMember(outage.group(), outage.member().nodeId(), spare.toMember()))
+.or(() -> replaceMember(outage.group(), outage.member().nodeId(), spare, downtime));
+if (waitReason.isEmpty()) { spares.remove(spare); copies.addRebuild(outage.group()); }
+return waitReason;
     }
 
     private Optional<String> findSpareProblem(Outage outage, Node spare) {
@@ -135,13 +144,7 @@ final class SpareReplacer {
                         : Optional.empty());
     }
 
-    private int countRebuilds() {
-        return state.getGroups().values().stream()
-                .mapToInt(
-                        group -> group.listNodes(node -> node.getHeartbeat().isBlank() && !outages.isDown(node.getId()))
-                                .size())
-                .sum();
-    }
+    
 
     /**
      * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare has

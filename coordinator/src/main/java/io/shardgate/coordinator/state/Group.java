@@ -29,6 +29,7 @@ public final class Group {
 
     public final int id;
     public final CompleteLogs completeLogs;
+public final NodeHosts hosts;
     public final GroupConfirmation confirmation;
 
     /** The shards that the map places in this group. */
@@ -52,6 +53,7 @@ private final Map<String, Node> nodes;
         this.id = stored.groupId();
         this.stored = stored;
         this.nodes = nodes;
+this.hosts = new NodeHosts(nodes);
         this.writer = writer;
         this.completeLogs = new CompleteLogs(this, metadataEpoch);
         this.confirmation = new GroupConfirmation(this, metadataEpoch);

@@ -45,7 +45,7 @@ public sealed interface ControlMessage extends Message {
      * @param maxFormatLevel the newest level that the process supports
      * @param appliedIndex every entry up to it is committed and applied to its store
      * @param isLagging the verdict of the last {@link HeartbeatAck}, which a newly elected coordinator starts from
-     * @param location the zone and region of the process
+     * @param location the host, zone and region of the process
      * @param pools the member's committed catalog; present once a second
      * @param isLogVerified as {@link FenceReply#isVerified}. {@code isVerified} implies it, and also needs every store
      * @param excludesBlankFollowers false only for an earlier release

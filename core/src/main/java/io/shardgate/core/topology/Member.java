@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the only process that counts in this position; 0 until one has joined
  * @param diskId the last verified disk in this position; 0 if none has been listed yet. Any other disk is blank
  * @param listVersion the version of the member list that last changed this position
- * @param location null if it is unknown
+ * @param location null if it is unknown. It has no host, because every release must decode an equal member list
  */
 public record Member(
         @Tag(1) String nodeId,
@@ -21,7 +21,7 @@ public record Member(
         @Tag(5) long listVersion,
         @Tag(6) @Nullable Location location) {
     public Member {
-        location = Location.UNKNOWN.equals(location) ? null : location;
+        location = location == null || Location.UNKNOWN.equals(location.withoutHost()) ? null : location.withoutHost();
     }
 
     public Member(String nodeId, String address) {

@@ -99,7 +99,7 @@ final class SimulatedShardStore implements ShardStore {
                 disk.host.getAddress(),
                 checkpointId,
                 checkpoint.getSequence(),
-                checkpoint.getSizeBytes(),
+                checkpoint.getSizeBytes() + disk.host.storePaddingBytes,
                 disk.host.getNodeId());
     }
 
@@ -128,7 +128,7 @@ final class SimulatedShardStore implements ShardStore {
     @Override
     public long getSizeBytes() {
         checkOpen();
-        return rows.getSizeBytes();
+        return rows.getSizeBytes() + disk.host.storePaddingBytes;
     }
 
     @Override

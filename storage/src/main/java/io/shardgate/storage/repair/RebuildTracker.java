@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Measures the copies that a member makes from its peers until it has every store, and sets their rate. */
 final class RebuildTracker {
     private static final double RATE_SMOOTHING_FACTOR = 0.2;
+private static final long LARGE_STORE_BYTES = 32 << 20;
 
     private final CopyRateController rateController;
     private final Set<Integer> neededShardIds = new HashSet<>();
@@ -38,7 +39,9 @@ final class RebuildTracker {
         return rateController.getBytesPerSecond();
     }
 
-    long getSizeBytes(int shardId) {
+    boolean isLargeStore(int shardId) { return getSizeBytes(shardId) >= LARGE_STORE_BYTES; }
+
+private long getSizeBytes(int shardId) {
         return sizesByShardId.getOrDefault(shardId, 0L);
     }
 
@@ -51,7 +54,7 @@ final class RebuildTracker {
         neededShardIds.addAll(shardIds);
     }
 
-    /** {@code copiedBytes} is the progress of the one running copy, or 0. */
+    /** {@code copiedBytes} is the sum of the running copies. The caller reports it before and after one of them ends. */
     void recordCopiedBytes(long copiedBytes) {
         intervalBytes += Math.max(0, copiedBytes - runningCopyBytes);
         runningCopyBytes = copiedBytes;

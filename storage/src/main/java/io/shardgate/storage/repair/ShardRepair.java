@@ -29,19 +29,21 @@ final class ShardRepair {
     private final LogCursor cursor;
     private final Runnable stepRequester;
     private final long startNanos;
+private final boolean prefersPrimary;
     private StoreFetcher.Target target;
     private long firstIndex;
     private long nextIndex;
     private boolean hasInstalledCopy;
 
     /** {@code stepRequester} causes a call of {@link #advanceRepair} in a later event. */
-    ShardRepair(NodeContext context, MemberData data, ShardState shard, PeerReports peers, Runnable stepRequester) {
+    ShardRepair(NodeContext context, MemberData data, ShardState shard, PeerReports peers, boolean prefersPrimary, Runnable stepRequester) {
         this.data = data;
         this.shard = shard;
         this.damagedReplica = shard.getReplica();
         this.target = new StoreFetcher.Target(
                 shard.getStoreId(), shard.getSequence(), data.state().getRecoveryTerm());
-        this.fetcher = new StoreFetcher(context, data.member(), () -> peers.listCopySources(shard));
+        this.fetcher = new StoreFetcher(context, data.member(), () -> prefersPrimary ? peers.listCopySources(shard).reversed() : peers.listCopySources(shard));
+this.prefersPrimary = prefersPrimary;
         this.startNanos = context.getNanoTime();
         this.cursor = new LogCursor(data.log(), stepRequester);
         this.stepRequester = stepRequester;
@@ -60,7 +62,11 @@ final class ShardRepair {
         return isCurrent() && !shard.getReplica().equals(damagedReplica);
     }
 
-    long getStartNanos() {
+    int getShardId() { return shard.getShardId(); }
+
+boolean prefersPrimary() { return prefersPrimary; }
+
+long getStartNanos() {
         return startNanos;
     }
 
