@@ -14,4 +14,9 @@ public record ExecutionContext(long timeMillis, long deadlineBaseMillis, long ra
     public ExecutionContext(long timeMillis, long randomSeed) {
         this(timeMillis, timeMillis, randomSeed);
     }
+
+    /** Returns false on a follower, and below the format level of expiry. */
+    public boolean hasTime() {
+        return deadlineBaseMillis != 0;
+    }
 }

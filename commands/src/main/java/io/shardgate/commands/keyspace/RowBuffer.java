@@ -1,6 +1,7 @@
 package io.shardgate.commands.keyspace;
 
 import io.shardgate.core.row.Field;
+import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.MergingVisitor;
 import io.shardgate.core.row.RecordReader;
@@ -147,6 +148,15 @@ public final class RowBuffer implements RecordReader {
             chargedBytes += Limits.FIELD_OVERHEAD_BYTES + field.name().length + field.value().length;
         }
         addChange(change, chargedBytes, false);
+        budget.checkReplySize(0);
+    }
+
+    /** Replaces the header of a stored head, and keeps its fields. */
+    void appendHeader(byte[] headKey, byte[] header) {
+        addChange(
+                new RowChange(Kind.APPEND, headKey, FieldRows.encodeFragment(header, List.of())),
+                Limits.ROW_OVERHEAD_BYTES + (long) headKey.length + header.length,
+                false);
         budget.checkReplySize(0);
     }
 
