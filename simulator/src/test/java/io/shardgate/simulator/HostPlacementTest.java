@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.core.message.ReplicationMessage;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,8 @@ createHosts(56, maxCopiesPerHost);
 List<Fault> stalls = new ArrayList<>();
 for (int groupId = 0; groupId < 2 * NODES_PER_HOST; groupId++) {
 getHost(groupId, 2).killProcess();
-stalls.add(startSpare(groupId, createLocation(groupId, "spare")).stallCopies());
+StorageHost spare = startSpare(groupId, createLocation(groupId, "spare"));
+stalls.add(scenario.network.holdMessages(Scenario.hasType(ReplicationMessage.class).and(Scenario.hasReceiver(spare))));
 }
 
 scenario.runForMillis(DELAY_MILLIS + 3_000);

@@ -26,7 +26,10 @@ private final StorageHost member = scenario.getAsyncFollower(0);
 @BeforeEach
 void startRebuild() {
 scenario.cluster.listStorageHosts().forEach(host -> host.setStorePaddingBytes(STORE_BYTES));
-for (int index = 0; index < 300; index++) { scenario.submitDeposit(); }
+for (int index = 0; index < 300; index++) {
+            scenario.completeWrite(scenario.createDeposit(
+                    scenario.players.getShardPlayers(index % SHARD_COUNT).getFirst()));
+            scenario.runForMillis(5);}
 scenario.runForMillis(3_000);
 member.killProcess();
 member.replaceImage(new DiskImage());

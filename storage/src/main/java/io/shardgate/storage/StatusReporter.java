@@ -173,7 +173,7 @@ if (!hasChanged && shard.getPhase() == ShardPhase.ABSENT) { continue; }
                     shard.getPhase().hasStore() ? shard.getReplica().getSizeBytes() : 0,
                     shard.getReadCount(),
                     shard.getWriteCount(),
-                    moves.findProgress(shard),
+                    hasChanged || shard.getPhase().isMoveSource() ? moves.findProgress(shard) : null,
                     shard.getScannedKeyCount(),
                     hasChanged ? shard.getLostRanges() : List.of()));
         }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.move;
 
+import io.shardgate.core.topology.MoveProgress;
 import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,10 +44,13 @@ boolean isRepetitionNeeded = reports.stream().anyMatch(report -> needsRepetition
 group.setShardBase(new LogPosition(heartbeat.term(), isRepetitionNeeded ? heartbeat.shardBaseIndex() : heartbeat.commitIndex()));
 }
 
-/** Returns whether {@code report} is of a former shard, and may yet change the shard map or end a move. */
+/** Returns whether {@code report} has a former shard or an ended move that may yet change the shard map or end a move. */
 private boolean needsRepetition(Group group, ShardReport report) {
-if (report.isServed() || report.isImporting() || (report.move() != null && !Move.isFinal(report.move().phase()))) { return false; }
 Shard shard = state.findShard(report.route().shardId());
+MoveProgress progress = report.move();
+if (progress != null && !Move.isFinal(progress.phase())) { return false; }
+else if (report.isServed() || report.isImporting()) {
+return progress != null && shard != null && shard.getMoves().stream().anyMatch(move -> move.getPlan().moveId() == progress.plan().moveId()); }
 return shard == null || shard.getRoute().generation() < report.route().generation()
 || shard.getMoves().stream().anyMatch(move -> move.getPlan().source().groupId() == group.id);
 }

@@ -53,7 +53,7 @@ public sealed interface ControlMessage extends Message {
      *     had made durable; 0 from an earlier release
      * @param missingLogEnd an entry that an earlier process had made durable, and that the log did not reach at the
      *     start; absent once the log is verified
-     * @param shardBaseIndex if positive, {@code shards} omits the former shards and the lost ranges that no later entry has changed
+     * @param shardBaseIndex if positive, {@code shards} omits the former shards, ended moves and lost ranges that no later entry has changed
      */
     @Tag(70)
     record Heartbeat(
