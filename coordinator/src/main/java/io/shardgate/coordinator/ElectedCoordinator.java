@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.topology.LogPosition;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -63,6 +62,7 @@ import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.TimingMessage.TimingReport;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.LogPosition;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -281,14 +281,14 @@ final class ElectedCoordinator {
         }
         Group group = admission.admitNode(node);
         boolean needsShardReports = false;
-LogPosition shardBase = null;
+        LogPosition shardBase = null;
         if (group != null) {
             formatLevels.handleMemberHeartbeat(node);
             poolReplicator.handleMemberHeartbeat(group, node);
             supervisors.getSupervisor(group).handleHeartbeat(node);
             if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);
-shardBase = group.getShardBase();
+                shardBase = group.getShardBase();
                 recoveries.appointmentRepair.handlePrimaryHeartbeat(group, node);
             }
         }

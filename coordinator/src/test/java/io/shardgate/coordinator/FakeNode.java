@@ -155,7 +155,8 @@ final class FakeNode extends RecordingPeer {
                 isVerified,
                 !isEarlierRelease,
                 0,
-                null, 0));
+                null,
+                0));
     }
 
     @Override

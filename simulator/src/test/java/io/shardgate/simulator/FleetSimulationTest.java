@@ -8,13 +8,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FleetSimulationTest {
-@Test
-void idleTrafficDoesNotGrowWithMoveCount() {
-FleetSimulation simulation = new FleetSimulation(8, 1, 64);
-simulation.measureWork();
-assertThat(simulation.measureHistory(500).get(FleetSimulation.HISTORY_BYTES)).isBetween(0.9, 1.2);
-}
-
+    @Test
+    void idleTrafficDoesNotGrowWithMoveCount() {
+        FleetSimulation simulation = new FleetSimulation(8, 1, 64);
+        simulation.measureWork();
+        assertThat(simulation.measureHistory(500).get(FleetSimulation.HISTORY_BYTES))
+                .isBetween(0.9, 1.2);
+    }
 
     @Test
     void coordinatorTrafficIsLinearAndMoveCostOfRouterIsConstant() {

@@ -1,27 +1,31 @@
 package io.shardgate.simulator;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.core.message.ControlMessage.Heartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.simulator.runtime.Envelope;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class PartialShardReportTest {
-@Test
-void formerShardIsReportedOnlyUntilEachCoordinatorHasAcknowledgedIt() {
-Scenario scenario = new Scenario(2, 2);
-scenario.completeMove(0, 1);
-scenario.runForMillis(3_000);
-List<Envelope> reports = scenario.recordMessages(envelope -> envelope.message() instanceof Heartbeat heartbeat && heartbeat.groupId() == 0 && heartbeat.shards() != null && !heartbeat.shards().isEmpty());
-scenario.runForMillis(5_000);
-assertThat(reports).isEmpty();
+    @Test
+    void formerShardIsReportedOnlyUntilEachCoordinatorHasAcknowledgedIt() {
+        Scenario scenario = new Scenario(2, 2);
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(3_000);
+        List<Envelope> reports = scenario.recordMessages(envelope -> envelope.message() instanceof Heartbeat heartbeat
+                && heartbeat.groupId() == 0
+                && heartbeat.shards() != null
+                && !heartbeat.shards().isEmpty());
+        scenario.runForMillis(5_000);
+        assertThat(reports).isEmpty();
 
-scenario.getElectedCoordinator().killProcess();
-scenario.runForMillis(10_000);
-assertThat(reports).anyMatch(Scenario.hasReceiver(scenario.getElectedCoordinator()));
+        scenario.getElectedCoordinator().killProcess();
+        scenario.runForMillis(10_000);
+        assertThat(reports).anyMatch(Scenario.hasReceiver(scenario.getElectedCoordinator()));
 
-reports.clear();
-scenario.runForMillis(5_000);
-assertThat(reports).isEmpty();
-}
+        reports.clear();
+        scenario.runForMillis(5_000);
+        assertThat(reports).isEmpty();
+    }
 }

@@ -227,7 +227,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         switch (message) {
             case HeartbeatAck ack -> {
                 isLagging = ack.isLagging();
-reporter.setShardBase(ack.shardBase());
+                reporter.setShardBase(ack.shardBase());
                 if (ack.contestedShardIds() != null) {
                     data.member().setContestedShardIds(ack.contestedShardIds());
                 }

@@ -1,8 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.storage.state.ShardPhase;
-import io.shardgate.storage.state.GroupState;
-import io.shardgate.core.topology.LogPosition;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -10,6 +7,7 @@ import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.storage.move.MoveManager;
@@ -18,8 +16,10 @@ import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,16 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a node's state to the coordinator and in gauges, and a follower's read load to its primary. */
 final class StatusReporter {
-/** A coordinator of an earlier release would take partial shard reports for complete ones. */
-private static final int PARTIAL_REPORT_FORMAT_LEVEL = 4;
-
+    /** A coordinator of an earlier release would take partial shard reports for complete ones. */
+    private static final int PARTIAL_REPORT_FORMAT_LEVEL = 4;
 
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
     private final Map<Integer, Long> reportedReadCounts = new HashMap<>();
     private final Map<Integer, Long> reportedScannedKeyCounts = new HashMap<>();
-private @Nullable LogPosition shardBase;
+    private @Nullable LogPosition shardBase;
 
     StatusReporter(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
@@ -76,9 +75,11 @@ private @Nullable LogPosition shardBase;
                 () -> data.log().getBudget().getFollowerPinBytes());
     }
 
-    void setShardBase(@Nullable LogPosition shardBase) { this.shardBase = shardBase; }
+    void setShardBase(@Nullable LogPosition shardBase) {
+        this.shardBase = shardBase;
+    }
 
-/** {@code moves} is present on a serving primary, which alone has shard reports. */
+    /** {@code moves} is present on a serving primary, which alone has shard reports. */
     Heartbeat createHeartbeat(
             boolean includesShards,
             @Nullable MoveManager moves,
@@ -87,8 +88,13 @@ private @Nullable LogPosition shardBase;
             boolean isLagging) {
         LocalMember member = data.member();
         Role role = roles.getRole();
-        long shardBaseIndex = shardBase != null && shardBase.term() == member.getTerm() && data.state().getFormatLevel() >= PARTIAL_REPORT_FORMAT_LEVEL && includesShards ? shardBase.index() : 0;
-return new Heartbeat(
+        long shardBaseIndex = shardBase != null
+                        && shardBase.term() == member.getTerm()
+                        && data.state().getFormatLevel() >= PARTIAL_REPORT_FORMAT_LEVEL
+                        && includesShards
+                ? shardBase.index()
+                : 0;
+        return new Heartbeat(
                 member.getNodeId(),
                 context.settings().address(),
                 member.getIncarnation(),
@@ -128,7 +134,8 @@ return new Heartbeat(
                 member.isLogVerified(),
                 true,
                 member.getContinuity().getContinuityId(),
-                member.getContinuity().findMissingLogEnd(), shardBaseIndex);
+                member.getContinuity().findMissingLogEnd(),
+                shardBaseIndex);
     }
 
     void reportReadLoad() {
@@ -159,11 +166,15 @@ return new Heartbeat(
                 .toList();
     }
 
-    private List<ShardReport> listShardReports(MoveManager moves, long baseIndex) { List<ShardReport> reports = new ArrayList<>();
-GroupState state = data.state();
-for (ShardState shard : state.getLastRemovalIndex() > baseIndex ? state.listKnownShards() : state.listShards()) {
-boolean hasChanged = shard.getChangeIndex() > baseIndex;
-if (!hasChanged && shard.getPhase() == ShardPhase.ABSENT) { continue; }
+    private List<ShardReport> listShardReports(MoveManager moves, long baseIndex) {
+        List<ShardReport> reports = new ArrayList<>();
+        GroupState state = data.state();
+        for (ShardState shard :
+                state.getLastRemovalIndex() > baseIndex ? state.listKnownShards() : state.listShards()) {
+            boolean hasChanged = shard.getChangeIndex() > baseIndex;
+            if (!hasChanged && shard.getPhase() == ShardPhase.ABSENT) {
+                continue;
+            }
             reports.add(new ShardReport(
                     shard.getRoute(),
                     shard.getPhase().isOwner(),

@@ -69,10 +69,14 @@ public final class BalancerCommand {
                                 : "\n\n" + table + "\n\nThe moves would copy " + ByteSizes.formatSize(totalBytes)));
     }
 
-    @Command(name = "rebalance", description = "Even out the groups now, and wait. An interrupt lets only the running moves finish.")
-void rebalanceGroups(@Mixin AdminOptions admin) { admin.executeAndPrint(new AdminCommand.RebalanceGroups()); }
+    @Command(
+            name = "rebalance",
+            description = "Even out the groups now, and wait. An interrupt lets only the running moves finish.")
+    void rebalanceGroups(@Mixin AdminOptions admin) {
+        admin.executeAndPrint(new AdminCommand.RebalanceGroups());
+    }
 
-@Command(name = "pin", description = "Let only the command 'move' move a shard.")
+    @Command(name = "pin", description = "Let only the command 'move' move a shard.")
     void pinShard(@Mixin ShardOption shard, @Mixin AdminOptions admin) {
         admin.executeAndPrint(new AdminCommand.PinShard(shard.id));
     }

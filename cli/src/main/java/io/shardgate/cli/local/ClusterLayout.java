@@ -24,17 +24,20 @@ public record ClusterLayout(
         int shardCount,
         int basePort,
         LocalPlacement placement,
-        List<PoolSpecification> pools, AddedGroups addedGroups) {
-/** The groups of {@code cluster add-group}. {@code isLastPending} holds until the coordinator has confirmed the last one. */
-public record AddedGroups(int count, boolean isLastPending) { static final AddedGroups NONE = new AddedGroups(0, false); }
+        List<PoolSpecification> pools,
+        AddedGroups addedGroups) {
+    /** The groups of {@code cluster add-group}. {@code isLastPending} holds until the coordinator has confirmed the last one. */
+    public record AddedGroups(int count, boolean isLastPending) {
+        static final AddedGroups NONE = new AddedGroups(0, false);
+    }
 
-static final int COORDINATOR_COUNT = 3;
+    static final int COORDINATOR_COUNT = 3;
     static final int MEMBER_COUNT = 3;
 
     public ClusterLayout {
         placement = Objects.requireNonNullElse(placement, LocalPlacement.NONE);
         pools = Objects.requireNonNullElse(pools, List.of());
-addedGroups = Objects.requireNonNullElse(addedGroups, AddedGroups.NONE);
+        addedGroups = Objects.requireNonNullElse(addedGroups, AddedGroups.NONE);
         requireRange("--groups", groupCount, Slots.SLOT_COUNT);
         requireRange("--routers", routerCount, Ports.MAX_PORT);
         requireRange("--shards", shardCount, Slots.SLOT_COUNT);
@@ -42,7 +45,8 @@ addedGroups = Objects.requireNonNullElse(addedGroups, AddedGroups.NONE);
                 shardCount,
                 pools,
                 placement.regions().stream().limit(groupCount).toList());
-        int portCount = countPorts(groupCount + addedGroups.count(), routerCount) + placement.spareCount() * Role.STORAGE.getPortCount();
+        int portCount = countPorts(groupCount + addedGroups.count(), routerCount)
+                + placement.spareCount() * Role.STORAGE.getPortCount();
         if (basePort < 1 || basePort > Ports.MAX_PORT - portCount + 1) {
             throw new CliException("--base-port is %d, but the cluster needs %d consecutive ports between 1 and %d"
                     .formatted(basePort, portCount, Ports.MAX_PORT));
@@ -53,15 +57,26 @@ addedGroups = Objects.requireNonNullElse(addedGroups, AddedGroups.NONE);
         this(groupCount, routerCount, shardCount, basePort, LocalPlacement.NONE, List.of());
     }
 
-    public ClusterLayout(int groupCount, int routerCount, int shardCount, int basePort, LocalPlacement placement, List<PoolSpecification> pools) {
-this(groupCount, routerCount, shardCount, basePort, placement, pools, AddedGroups.NONE); }
+    public ClusterLayout(
+            int groupCount,
+            int routerCount,
+            int shardCount,
+            int basePort,
+            LocalPlacement placement,
+            List<PoolSpecification> pools) {
+        this(groupCount, routerCount, shardCount, basePort, placement, pools, AddedGroups.NONE);
+    }
 
-ClusterLayout withAddedGroups(int count, boolean isLastPending) {
-return new ClusterLayout(groupCount, routerCount, shardCount, basePort, placement, pools, new AddedGroups(count, isLastPending)); }
+    ClusterLayout withAddedGroups(int count, boolean isLastPending) {
+        return new ClusterLayout(
+                groupCount, routerCount, shardCount, basePort, placement, pools, new AddedGroups(count, isLastPending));
+    }
 
-int countAllGroups() { return groupCount + addedGroups.count(); }
+    int countAllGroups() {
+        return groupCount + addedGroups.count();
+    }
 
-public static int countPorts(int groupCount, int routerCount) {
+    public static int countPorts(int groupCount, int routerCount) {
         return routerCount * Role.ROUTER.getPortCount()
                 + COORDINATOR_COUNT * Role.COORDINATOR.getPortCount()
                 + groupCount * MEMBER_COUNT * Role.STORAGE.getPortCount();
@@ -85,11 +100,18 @@ public static int countPorts(int groupCount, int routerCount) {
         IntStream.range(0, placement.spareCount())
                 .forEach(index -> appendNode(nodes, "spare-" + index, Role.STORAGE, placement.getLocation(index)));
         IntStream.range(groupCount, countAllGroups()).forEach(groupId -> appendMembers(nodes, groupId));
-return nodes;
+        return nodes;
     }
 
-private void appendMembers(List<LocalNode> nodes, int groupId) {
-for (int position = 0; position < MEMBER_COUNT; position++) { appendNode( nodes, listMemberIds(groupId).get(position), Role.STORAGE, placement.getMemberLocation(groupId, position)); } }
+    private void appendMembers(List<LocalNode> nodes, int groupId) {
+        for (int position = 0; position < MEMBER_COUNT; position++) {
+            appendNode(
+                    nodes,
+                    listMemberIds(groupId).get(position),
+                    Role.STORAGE,
+                    placement.getMemberLocation(groupId, position));
+        }
+    }
 
     public List<String> listAddresses(Role role) {
         return listNodes().stream()

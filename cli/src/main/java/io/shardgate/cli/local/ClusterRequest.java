@@ -62,7 +62,9 @@ record ClusterRequest(
                     layout.routerCount(),
                     layout.shardCount(),
                     basePort,
-                    layout.placement(), layout.pools(), layout.addedGroups());
+                    layout.placement(),
+                    layout.pools(),
+                    layout.addedGroups());
         }
         if (isRunning) {
             settings.forEach((name, value) -> {

@@ -16,9 +16,11 @@ public record LaunchConfiguration(
         boolean isInitialized) {
     static final int FORMAT_VERSION = 1;
 
-    LaunchConfiguration withLayout(ClusterLayout newLayout, ClusterSizing newSizing) { return new LaunchConfiguration(formatVersion, newLayout, newSizing, settings, isInitialized); }
+    LaunchConfiguration withLayout(ClusterLayout newLayout, ClusterSizing newSizing) {
+        return new LaunchConfiguration(formatVersion, newLayout, newSizing, settings, isInitialized);
+    }
 
-LaunchConfiguration markInitialized() {
+    LaunchConfiguration markInitialized() {
         return new LaunchConfiguration(formatVersion, layout, sizing, settings, true);
     }
 }

@@ -254,8 +254,7 @@ public final class LocalCluster {
     }
 
     /** Limits the JVMs that are starting at once, so that those already running are not starved into timeouts. */
-    void startProcesses(
-            List<LocalNode> nodes, LaunchConfiguration configuration, Map<String, ProcessHandle> running)
+    void startProcesses(List<LocalNode> nodes, LaunchConfiguration configuration, Map<String, ProcessHandle> running)
             throws IOException {
         int concurrentCount =
                 Math.max(MIN_CONCURRENT_START_COUNT, Runtime.getRuntime().availableProcessors());

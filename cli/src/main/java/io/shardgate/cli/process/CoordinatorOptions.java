@@ -19,10 +19,13 @@ public final class CoordinatorOptions {
                     "Let a group that is healthy for this long switch its primary to a zone with fewer. Default: 1m.")
     private Duration spreadAfter = Duration.ofMillis(PlacementSettings.DEFAULT.spreadAfterMillis());
 
-    @Option(names = "--max-copies-per-host", paramLabel = "N", description = "Start no automatic rebuild or move that involves a host with this many. Default: 8.")
-private int maxCopiesPerHost = PlacementSettings.DEFAULT.maxCopiesPerHost();
+    @Option(
+            names = "--max-copies-per-host",
+            paramLabel = "N",
+            description = "Start no automatic rebuild or move that involves a host with this many. Default: 8.")
+    private int maxCopiesPerHost = PlacementSettings.DEFAULT.maxCopiesPerHost();
 
-public PlacementSettings createPlacementSettings() {
+    public PlacementSettings createPlacementSettings() {
         return new PlacementSettings(replaceAfter.toMillis(), spreadAfter.toMillis(), maxCopiesPerHost);
     }
 }

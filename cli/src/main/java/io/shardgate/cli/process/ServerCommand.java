@@ -59,8 +59,12 @@ public abstract class ServerCommand implements Runnable {
             description = "The region of this host.")
     private String region = "";
 
-@Option(names = "--host", paramLabel = "NAME", converter = LocationNameConverter.class, description = "The machine of this process, for placement and copy limits. Default: the advertised host.")
-private String host = "";
+    @Option(
+            names = "--host",
+            paramLabel = "NAME",
+            converter = LocationNameConverter.class,
+            description = "The machine of this process, for placement and copy limits. Default: the advertised host.")
+    private String host = "";
 
     @Option(names = "--log-file", paramLabel = "FILE", description = "Log to this rotated file instead of stderr.")
     private @Nullable Path logFile;

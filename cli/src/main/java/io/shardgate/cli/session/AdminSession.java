@@ -49,7 +49,8 @@ public final class AdminSession implements AutoCloseable {
 
     public <R extends AdminResult> R executeCommand(AdminCommand command, Class<R> resultType) {
         var request = ElectedCoordinatorClient.createRequest(command);
-        boolean copiesData = command instanceof AdminCommand.DrainGroup || command instanceof AdminCommand.RebalanceGroups
+        boolean copiesData = command instanceof AdminCommand.DrainGroup
+                || command instanceof AdminCommand.RebalanceGroups
                 || command instanceof AdminCommand.ResolveShard
                 || command instanceof AdminCommand.ReplaceNode
                 || command instanceof AdminCommand.RestoreArchive

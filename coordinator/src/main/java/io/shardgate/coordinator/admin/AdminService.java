@@ -275,7 +275,7 @@ public final class AdminService {
             case CancelMove cancel -> moves.cancelMove(cancel);
             case SetBalancer set -> balancer.setBalancer(set);
             case GetBalancer _ -> balancer.getBalancer();
-case AdminCommand.RebalanceGroups _ -> balancer.rebalanceGroups(requestId);
+            case AdminCommand.RebalanceGroups _ -> balancer.rebalanceGroups(requestId);
             case PreviewBalancer _ -> balancer.previewBalancer();
             case PinShard pin -> balancer.pinShard(requestId, pin);
             case UnpinShard unpin -> balancer.unpinShard(unpin);
@@ -286,7 +286,7 @@ case AdminCommand.RebalanceGroups _ -> balancer.rebalanceGroups(requestId);
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
             case AdminCommand.RestoreArchive _ -> true;
-case AdminCommand.RebalanceGroups _ -> true;
+            case AdminCommand.RebalanceGroups _ -> true;
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case ResolveShard _, ResumeGroups _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;

@@ -40,10 +40,13 @@ public final class BalancerCommands {
     }
 
     AdminResult rebalanceGroups(long requestId) throws AdminCommandException {
-if (!state.isInitialized()) { throw new AdminCommandException("the cluster has no shards; run 'cluster init' first"); }
-return balancer.pollRebalance(requestId); }
+        if (!state.isInitialized()) {
+            throw new AdminCommandException("the cluster has no shards; run 'cluster init' first");
+        }
+        return balancer.pollRebalance(requestId);
+    }
 
-AdminResult previewBalancer() {
+    AdminResult previewBalancer() {
         return new AdminResult.Plan(balancer.previewMoves());
     }
 

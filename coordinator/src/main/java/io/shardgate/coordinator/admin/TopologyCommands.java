@@ -36,9 +36,7 @@ import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -276,12 +274,11 @@ public final class TopologyCommands {
 
     /** A target discards an aborted import only when the source tells it to. */
     private boolean isAwaitedByImport(Group source) {
-        
+
         return state.getGroups().values().stream()
                 .filter(group -> group.id != source.id)
                 .flatMap(TopologyCommands::listReports)
-                .anyMatch(report -> report.isImporting()
-                        && report.route().groupId() == source.id);
+                .anyMatch(report -> report.isImporting() && report.route().groupId() == source.id);
     }
 
     private static Stream<ShardReport> listReports(Group group) {

@@ -1,8 +1,5 @@
 package io.shardgate.coordinator.balance;
 
-import org.jspecify.annotations.Nullable;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.coordinator.state.HostCopies;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.balance.BalanceModel.GroupEstimate;
@@ -12,12 +9,14 @@ import io.shardgate.coordinator.move.MoveTracker;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.coordinator.state.SustainedLoad;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.BalancerPlan;
 import io.shardgate.core.admin.BalancerPlan.PlannedMove;
 import io.shardgate.core.admin.BalancerStatus;
@@ -34,6 +33,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +85,7 @@ public final class Balancer {
     private final MoveTracker tracker;
     private final LoadSampler sampler;
     private String lastDecision = "no decision yet";
-private @Nullable Rebalance rebalance;
+    private @Nullable Rebalance rebalance;
 
     public Balancer(CoordinatorContext context, ClusterState state, MoveTracker tracker) {
         this.context = context;
@@ -99,14 +99,18 @@ private @Nullable Rebalance rebalance;
     }
 
     /** Starts or joins a rebalance, and returns its progress or result. */
-public AdminResult pollRebalance(long requestId) {
-if (rebalance == null || !(isRebalancing() || rebalance.hasResultFor(requestId))) { rebalance = new Rebalance(context.getMillis()); }
-return rebalance.pollResult(requestId, context.getMillis());
-}
+    public AdminResult pollRebalance(long requestId) {
+        if (rebalance == null || !(isRebalancing() || rebalance.hasResultFor(requestId))) {
+            rebalance = new Rebalance(context.getMillis());
+        }
+        return rebalance.pollResult(requestId, context.getMillis());
+    }
 
-private boolean isRebalancing() { return rebalance != null && rebalance.isRunning(context.getMillis()); }
+    private boolean isRebalancing() {
+        return rebalance != null && rebalance.isRunning(context.getMillis());
+    }
 
-void runRound() {
+    void runRound() {
         sampler.closeIntervalIfDue();
         Map<String, BalanceModel> models = createModels();
         if (state.getRecord().isBalancerEnabled()) {
@@ -121,8 +125,10 @@ void runRound() {
                     .orElseGet(() -> describeMeasurement("no move is needed"));
         }
         HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
-listPlannedMoves(models).forEach(planned -> startMove(planned, copies));
-if (isRebalancing()) { requireNonNull(rebalance).finishRound(state.getGroups().values(), waitReasons); }
+        listPlannedMoves(models).forEach(planned -> startMove(planned, copies));
+        if (isRebalancing()) {
+            requireNonNull(rebalance).finishRound(state.getGroups().values(), waitReasons);
+        }
     }
 
     /** Plans to the end, as if the present state had lasted and each move completed. Changes nothing. */
@@ -199,7 +205,7 @@ if (isRebalancing()) { requireNonNull(rebalance).finishRound(state.getGroups().v
                 .flatMap(group -> group.getMoves().stream())
                 .toList();
         boolean isEnabled = state.getRecord().isBalancerEnabled() || isRebalancing();
-// A source frees its space some time after the end of a move, so each further move for space waits again.
+        // A source frees its space some time after the end of a move, so each further move for space waits again.
         boolean wasActive = (hysteresis.isActive || isRebalancing()) && goal.goal() != Goal.SPACE;
         hysteresis.isActive =
                 wasActive && isEnabled && runningMoves.stream().anyMatch(move -> move.initiator == Initiator.BALANCER);
@@ -248,11 +254,16 @@ if (isRebalancing()) { requireNonNull(rebalance).finishRound(state.getGroups().v
     }
 
     private void startMove(PlannedMove planned, HostCopies copies) {
-List<Group> groups = Stream.of(planned.sourceGroupId(), planned.targetGroupId()).map(state.getGroups()::get).toList();
+        List<Group> groups = Stream.of(planned.sourceGroupId(), planned.targetGroupId())
+                .map(state.getGroups()::get)
+                .toList();
         // An earlier move of this round may have used the target's last file descriptors.
-        if (isEligibleTarget(planned.shardId(), planned.targetGroupId()) && groups.stream().allMatch(copies::canAddCopy)) {
-groups.forEach(copies::addCopy);
-if (isRebalancing()) { requireNonNull(rebalance).countStartedMove(); }
+        if (isEligibleTarget(planned.shardId(), planned.targetGroupId())
+                && groups.stream().allMatch(copies::canAddCopy)) {
+            groups.forEach(copies::addCopy);
+            if (isRebalancing()) {
+                requireNonNull(rebalance).countStartedMove();
+            }
             lastDecision = "moving shardId=" + planned.shardId() + " to groupId=" + planned.targetGroupId() + ": "
                     + planned.reason();
             LOGGER.info("{}", lastDecision);
@@ -308,9 +319,10 @@ if (isRebalancing()) { requireNonNull(rebalance).countStartedMove(); }
     private Map<String, BalanceModel> createModels() {
         Map<Integer, GroupEstimate> estimates = new TreeMap<>();
         HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
-listGroups().forEach(group -> estimates.put(group.id, estimateGroup(group, copies)));
-long cooldownMillis = isRebalancing() ? context.getMillis() - requireNonNull(rebalance).startMillis : getCooldownMillis();
-boolean usesCurrentLoad = isRebalancing();
+        listGroups().forEach(group -> estimates.put(group.id, estimateGroup(group, copies)));
+        long cooldownMillis =
+                isRebalancing() ? context.getMillis() - requireNonNull(rebalance).startMillis : getCooldownMillis();
+        boolean usesCurrentLoad = isRebalancing();
         for (Shard shard : state.getShards()) {
             int groupId = shard.getMoves().isEmpty()
                     ? shard.getRoute().groupId()
@@ -323,7 +335,11 @@ boolean usesCurrentLoad = isRebalancing();
             if (estimate != null) {
                 SustainedLoad load = shard.load.sustained;
                 estimate.addShard(new ShardEstimate(
-                        shard.id, usesCurrentLoad ? shard.load.getOperationsPerSecond() : load.getSustainedRate(), usesCurrentLoad ? shard.load.getOperationsPerSecond() : load.getLatestRate(), shard.getSizeBytes(), isMovable));
+                        shard.id,
+                        usesCurrentLoad ? shard.load.getOperationsPerSecond() : load.getSustainedRate(),
+                        usesCurrentLoad ? shard.load.getOperationsPerSecond() : load.getLatestRate(),
+                        shard.getSizeBytes(),
+                        isMovable));
             }
         }
         Map<String, BalanceModel> models = new TreeMap<>();
@@ -343,7 +359,10 @@ boolean usesCurrentLoad = isRebalancing();
 
     private GroupEstimate estimateGroup(Group group, HostCopies copies) {
         GroupEstimate estimate = new GroupEstimate(
-                group.id, copies.canAddCopy(group) ? context.settings.maxMovesPerGroup() - group.getMoves().size() : 0);
+                group.id,
+                copies.canAddCopy(group)
+                        ? context.settings.maxMovesPerGroup() - group.getMoves().size()
+                        : 0);
         group.listNodes(Node::isRunning).stream()
                 .flatMap(node -> Stream.ofNullable(node.getHeartbeat().capacity()))
                 .min(Comparator.comparingLong(capacity -> capacity.freeBytes() - capacity.minFreeBytes()))

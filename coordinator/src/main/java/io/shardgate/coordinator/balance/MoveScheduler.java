@@ -1,12 +1,12 @@
 package io.shardgate.coordinator.balance;
 
-import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.move.MoveTargets;
 import io.shardgate.coordinator.move.MoveTracker;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.coordinator.state.Shard;
@@ -85,7 +85,7 @@ public final class MoveScheduler {
     }
 
     private void startEvacuations() {
-HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
+        HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
         for (Group group : state.getGroups().values()) {
             abortMisdirectedMoves(group);
             evacuateShards(group, copies);
@@ -116,9 +116,12 @@ HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
                     || context.getMillis() - shard.getLastMoveEndedAtMillis() < RETRY_DELAY_MILLIS) {
                 continue;
             }
-            if (!copies.canAddCopy(source)) { return; }
-Group target = RegionRules.listEvacuationTargets(state, shard).stream()
-                    .filter(group -> group.getMoves().size() < maxMoveCount && group.isHealthy()).filter(copies::canAddCopy)
+            if (!copies.canAddCopy(source)) {
+                return;
+            }
+            Group target = RegionRules.listEvacuationTargets(state, shard).stream()
+                    .filter(group -> group.getMoves().size() < maxMoveCount && group.isHealthy())
+                    .filter(copies::canAddCopy)
                     .filter(group ->
                             MoveTargets.findRefusal(state, shard, group).isEmpty())
                     .min(Comparator.comparingLong((Group group) -> tracker.countAbortedMoves(shard, group))
@@ -131,8 +134,8 @@ Group target = RegionRules.listEvacuationTargets(state, shard).stream()
             }
             tracker.startMove(
                     new MoveShard(shardId, target.id), source.isDraining() ? Initiator.DRAIN : Initiator.POOL, 0);
-copies.addCopy(source);
-copies.addCopy(target);
+            copies.addCopy(source);
+            copies.addCopy(target);
         }
     }
 

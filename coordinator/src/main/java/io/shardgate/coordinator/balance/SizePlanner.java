@@ -28,15 +28,22 @@ record SizePlanner(BalanceModel model) implements BalancePlanner {
     @Override
     public void planMoves(boolean isIdle) {
         for (Optional<Candidate> next = findCandidate(true); next.isPresent(); next = findCandidate(true)) {
-Candidate move = next.get();
-model.planMove(move.source(), move.target(), move.shard(), describeGroup(move.source()) + ", and " + describeGroup(move.target())); }
+            Candidate move = next.get();
+            model.planMove(
+                    move.source(),
+                    move.target(),
+                    move.shard(),
+                    describeGroup(move.source()) + ", and " + describeGroup(move.target()));
+        }
     }
 
     private Optional<Candidate> findCandidate(boolean isActive) {
         double minGapBytes =
                 (isActive ? STOP_GAP_RATIO : START_GAP_RATIO) * model.computeMean(group -> group.weightBytes);
         double maxLoad = Math.max(model.minLoad / 2, (isActive ? LoadPlanner.STOP_RATIO : 1) * model.meanLoad);
-        List<GroupEstimate> groups = model.sortGroups(group -> group.weightBytes).stream().filter(group -> group.freeMoveCount > 0).toList();
+        List<GroupEstimate> groups = model.sortGroups(group -> group.weightBytes).stream()
+                .filter(group -> group.freeMoveCount > 0)
+                .toList();
         for (GroupEstimate source : groups.reversed()) {
             List<ShardEstimate> shards = source.shards.stream()
                     .sorted(Comparator.comparingDouble(shard -> shard.load() / shard.getWeightBytes()))

@@ -1,15 +1,14 @@
 package io.shardgate.coordinator.membership;
 
-import io.shardgate.coordinator.state.NodeHosts;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.NodeHosts;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 
 /** Decides which nodes may form a group. Commands, spares and members that change their address all follow it. */
@@ -31,7 +30,8 @@ public final class PlacementPolicy {
     private PlacementPolicy() {}
 
     /** Throws for the first conflict among {@code members} that the operator has not allowed. */
-    public static void requireSeparation(NodeHosts hosts, List<Member> members, boolean allowsSharedHost, boolean allowsSharedZone)
+    public static void requireSeparation(
+            NodeHosts hosts, List<Member> members, boolean allowsSharedHost, boolean allowsSharedZone)
             throws AdminCommandException {
         for (Conflict conflict : listConflicts(hosts, members)) {
             if (!(conflict.domain() == FailureDomain.HOST ? allowsSharedHost : allowsSharedZone)) {
@@ -63,8 +63,7 @@ public final class PlacementPolicy {
         return Comparator.comparingInt(
                         (Member spare) -> listConflicts(group.hosts, substituteMember(group, oldMember.nodeId(), spare))
                                 .size())
-                .thenComparing(spare -> !spare.getLocation().equals(oldMember.getLocation()))
-                ;
+                .thenComparing(spare -> !spare.getLocation().equals(oldMember.getLocation()));
     }
 
     /**
@@ -85,7 +84,8 @@ public final class PlacementPolicy {
         List<Member> members = group.getMembership().members();
         return members.stream().map(Member::getLocation).distinct().count() == 1
                 ? Optional.empty()
-                : describeConflicts(group.hosts, members, FailureDomain.ZONE).stream().findFirst();
+                : describeConflicts(group.hosts, members, FailureDomain.ZONE).stream()
+                        .findFirst();
     }
 
     /** The first member of a new group becomes its primary, so the zone with the fewest primaries comes first. */
@@ -106,8 +106,10 @@ public final class PlacementPolicy {
 
     private static Optional<String> findAddedConflict(
             Group group, Member oldMember, Member newMember, FailureDomain domain) {
-        List<String> before = describeConflicts(group.hosts, group.getMembership().members(), domain);
-        List<String> after = describeConflicts(group.hosts, substituteMember(group, oldMember.nodeId(), newMember), domain);
+        List<String> before =
+                describeConflicts(group.hosts, group.getMembership().members(), domain);
+        List<String> after =
+                describeConflicts(group.hosts, substituteMember(group, oldMember.nodeId(), newMember), domain);
         return after.size() <= before.size()
                 ? Optional.empty()
                 : after.stream()
@@ -134,7 +136,7 @@ public final class PlacementPolicy {
 
     private static void addConflicts(NodeHosts hosts, Member first, Member second, List<Conflict> conflicts) {
         String host = hosts.findHostName(first);
-if (host != null && host.equals(hosts.findHostName(second))) {
+        if (host != null && host.equals(hosts.findHostName(second))) {
             conflicts.add(new Conflict(FailureDomain.HOST, describeSharing(first, second, "host=" + host)));
         }
         Location location = first.getLocation();
@@ -154,5 +156,4 @@ if (host != null && host.equals(hosts.findHostName(second))) {
         return first.nodeId() + " and " + second.nodeId() + " share " + domainName
                 + ", whose loss would take two copies of the data";
     }
-
 }

@@ -60,7 +60,7 @@ public final class MoveTracker {
     private final CoordinatorContext context;
     private final ClusterState state;
     public final ShardConflicts conflicts;
-private final ShardReportBases reportBases;
+    private final ShardReportBases reportBases;
     private final NavigableMap<MoveKey, Move> moves = new TreeMap<>(MoveKey.ORDER);
     private final Map<Long, Move> movesByRequestId = new HashMap<>();
     private final ArrayDeque<Move> endedMoves = new ArrayDeque<>();
@@ -71,7 +71,7 @@ private final ShardReportBases reportBases;
         this.context = context;
         this.state = state;
         this.conflicts = new ShardConflicts(state);
-this.reportBases = new ShardReportBases(state);
+        this.reportBases = new ShardReportBases(state);
         storedMoves.stream()
                 .sorted(Comparator.comparing(
                         stored -> new MoveKey(stored.summary().plan()), MoveKey.ORDER))
@@ -184,7 +184,7 @@ this.reportBases = new ShardReportBases(state);
             conflicts.compareReports(group, reports);
             reports.forEach(report -> handleReport(group, heartbeat.term(), report));
             endMovesOfDroppedShards(group, reports);
-reportBases.updateBase(group, heartbeat, reports);
+            reportBases.updateBase(group, heartbeat, reports);
         }
         for (Move move : group.listOutgoingMoves()) {
             if (context.getMillis() - move.getSentAtMillis() >= RESEND_INTERVAL_MILLIS) {

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.placement;
 
-import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.membership.PlacementPolicy;
 import io.shardgate.coordinator.placement.MemberOutages.Outage;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -8,6 +7,7 @@ import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
@@ -25,9 +25,9 @@ import java.util.stream.Collectors;
 /** Replaces members that stay down with spares; see journal/zones-and-spares.md. */
 final class SpareReplacer {
     /** All copies share the network between the hosts, so this share of the members may be rebuilt at once. */
-private static final int MAX_REBUILD_PERCENT = 5;
+    private static final int MAX_REBUILD_PERCENT = 5;
 
-private static final int MIN_REBUILD_LIMIT = 3;
+    private static final int MIN_REBUILD_LIMIT = 3;
 
     /** A node that has just started may be meant for {@code group add}, or may be in a restart loop. */
     private static final long MIN_SPARE_UPTIME_MILLIS = 60_000;
@@ -79,10 +79,12 @@ private static final int MIN_REBUILD_LIMIT = 3;
                     + "; use 'node replace' for those that will not return");
             return;
         }
-        if (outages.listOutages().isEmpty()) { return; }
-HostCopies copies = HostCopies.countRebuilds(context, state, node -> !outages.isDown(node.getId()));
-List<Node> spares = new ArrayList<>(listSpares());
-for (Outage outage : outages.listOutages()) {
+        if (outages.listOutages().isEmpty()) {
+            return;
+        }
+        HostCopies copies = HostCopies.countRebuilds(context, state, node -> !outages.isDown(node.getId()));
+        List<Node> spares = new ArrayList<>(listSpares());
+        for (Outage outage : outages.listOutages()) {
             String nodeId = outage.member().nodeId();
             if (outage.group().getMembership().hasMember(nodeId)) {
                 findGroupProblem(outage)
@@ -106,10 +108,14 @@ for (Outage outage : outages.listOutages()) {
     /** Starts the replacement, or returns why it waits. */
     private Optional<String> tryReplacement(Outage outage, List<Node> spares, HostCopies copies) {
 
-int maxRebuildCount = Math.max(MIN_REBUILD_LIMIT, 3 * state.getGroups().size() * MAX_REBUILD_PERCENT / 100);
+        int maxRebuildCount = Math.max(MIN_REBUILD_LIMIT, 3 * state.getGroups().size() * MAX_REBUILD_PERCENT / 100);
         Optional<Node> best = spares.stream()
                 .filter(spare -> findSpareProblem(outage, spare).isEmpty())
-                .min(Comparator.comparing(Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member()).thenComparingInt(copies::getCopyCount).thenComparing(Member::nodeId)));
+                .min(Comparator.comparing(
+                        Node::toMember,
+                        PlacementPolicy.createSpareOrder(outage.group(), outage.member())
+                                .thenComparingInt(copies::getCopyCount)
+                                .thenComparing(Member::nodeId)));
         String downtime = "it has been down for "
                 + Math.max(outage.downMillis(), StoredDowntimes.getStoredMillis(outage)) / 1_000 + " s";
         if (spares.isEmpty()) {
@@ -122,12 +128,18 @@ int maxRebuildCount = Math.max(MIN_REBUILD_LIMIT, 3 * state.getGroups().size() *
         } else if (outage.downMillis() < replaceAfterMillis && !downtimes.isOverdue(outage)) {
             return Optional.of(downtime + ", and --replace-after is " + Math.ceilDiv(replaceAfterMillis, 1_000) + " s");
         } else if (copies.getRebuildCount() >= maxRebuildCount) {
-return Optional.of(copies.getRebuildCount() + " members are being rebuilt, and the limit is " + maxRebuildCount); }
-Node spare = best.get();
-Optional<String> waitReason = copies.findReachedLimit(PlacementPolicy.substituteMember(outage.group(), outage.member().nodeId(), spare.toMember()))
-.or(() -> replaceMember(outage.group(), outage.member().nodeId(), spare, downtime));
-if (waitReason.isEmpty()) { spares.remove(spare); copies.addRebuild(outage.group()); }
-return waitReason;
+            return Optional.of(
+                    copies.getRebuildCount() + " members are being rebuilt, and the limit is " + maxRebuildCount);
+        }
+        Node spare = best.get();
+        Optional<String> waitReason = copies.findReachedLimit(PlacementPolicy.substituteMember(
+                        outage.group(), outage.member().nodeId(), spare.toMember()))
+                .or(() -> replaceMember(outage.group(), outage.member().nodeId(), spare, downtime));
+        if (waitReason.isEmpty()) {
+            spares.remove(spare);
+            copies.addRebuild(outage.group());
+        }
+        return waitReason;
     }
 
     private Optional<String> findSpareProblem(Outage outage, Node spare) {
@@ -143,8 +155,6 @@ return waitReason;
                         ? Optional.of(spare.getId() + " has sent heartbeats for less than " + minUptimeMillis + " ms")
                         : Optional.empty());
     }
-
-    
 
     /**
      * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare has

@@ -12,15 +12,21 @@ public record PlacementSettings(long replaceAfterMillis, long spreadAfterMillis,
 
     private static final long MIN_DELAY_MILLIS = 1_000;
 
-/** At their initial rate, this many copies fill a link of 10 Gbit/s. */
-private static final int DEFAULT_MAX_COPIES_PER_HOST = 8;
+    /** At their initial rate, this many copies fill a link of 10 Gbit/s. */
+    private static final int DEFAULT_MAX_COPIES_PER_HOST = 8;
 
     public PlacementSettings {
         requireMinimumDelay("--replace-after", replaceAfterMillis);
         requireMinimumDelay("--spread-after", spreadAfterMillis);
-if (maxCopiesPerHost < 1) { throw new IllegalArgumentException("--max-copies-per-host is " + maxCopiesPerHost + ", but must be at least 1"); } }
+        if (maxCopiesPerHost < 1) {
+            throw new IllegalArgumentException(
+                    "--max-copies-per-host is " + maxCopiesPerHost + ", but must be at least 1");
+        }
+    }
 
-public PlacementSettings(long replaceAfterMillis, long spreadAfterMillis) { this(replaceAfterMillis, spreadAfterMillis, DEFAULT_MAX_COPIES_PER_HOST); }
+    public PlacementSettings(long replaceAfterMillis, long spreadAfterMillis) {
+        this(replaceAfterMillis, spreadAfterMillis, DEFAULT_MAX_COPIES_PER_HOST);
+    }
 
     private static void requireMinimumDelay(String optionName, long delayMillis) {
         if (delayMillis < MIN_DELAY_MILLIS) {

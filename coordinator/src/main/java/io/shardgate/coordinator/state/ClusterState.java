@@ -45,7 +45,7 @@ public final class ClusterState {
     public final RestoreState restore;
     public final RequestLog requestLog;
     public final UnfitNodes unfitNodes;
-public final NodeHosts hosts = new NodeHosts(nodes);
+    public final NodeHosts hosts = new NodeHosts(nodes);
     public final TermChanges termChanges = new TermChanges();
     private final Map<String, Group> groupsByNodeId = new HashMap<>();
     private final CoordinatorContext context;

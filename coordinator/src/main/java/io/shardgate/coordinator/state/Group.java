@@ -29,7 +29,7 @@ public final class Group {
 
     public final int id;
     public final CompleteLogs completeLogs;
-public final NodeHosts hosts;
+    public final NodeHosts hosts;
     public final GroupConfirmation confirmation;
 
     /** The shards that the map places in this group. */
@@ -40,10 +40,10 @@ public final NodeHosts hosts;
     @Nullable
     List<ShardReport> shardReports;
 
-/** The term and log index up to which the primary may omit unchanged state from its shard reports. */
-private @Nullable LogPosition shardBase;
+    /** The term and log index up to which the primary may omit unchanged state from its shard reports. */
+    private @Nullable LogPosition shardBase;
 
-private final Map<String, Node> nodes;
+    private final Map<String, Node> nodes;
     private final MetadataWriter writer;
     private GroupRecord stored;
     private boolean hasUnwrittenCommitFloor;
@@ -53,7 +53,7 @@ private final Map<String, Node> nodes;
         this.id = stored.groupId();
         this.stored = stored;
         this.nodes = nodes;
-this.hosts = new NodeHosts(nodes);
+        this.hosts = new NodeHosts(nodes);
         this.writer = writer;
         this.completeLogs = new CompleteLogs(this, metadataEpoch);
         this.confirmation = new GroupConfirmation(this, metadataEpoch);
@@ -83,11 +83,15 @@ this.hosts = new NodeHosts(nodes);
         this.shardReports = shardReports;
     }
 
-    public @Nullable LogPosition getShardBase() { return shardBase; }
+    public @Nullable LogPosition getShardBase() {
+        return shardBase;
+    }
 
-public void setShardBase(LogPosition shardBase) { this.shardBase = shardBase; }
+    public void setShardBase(LogPosition shardBase) {
+        this.shardBase = shardBase;
+    }
 
-GroupRecord getRecord() {
+    GroupRecord getRecord() {
         return stored;
     }
 

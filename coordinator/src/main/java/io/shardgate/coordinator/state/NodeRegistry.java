@@ -1,12 +1,12 @@
 package io.shardgate.coordinator.state;
 
-import io.shardgate.core.topology.LogPosition;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import java.util.HashMap;
 import java.util.List;
@@ -80,7 +80,11 @@ public final class NodeRegistry {
         }
     }
 
-    public void acknowledgeHeartbeat(Node node, boolean needsShardReports, @Nullable List<Integer> contestedShardIds, @Nullable LogPosition shardBase) {
+    public void acknowledgeHeartbeat(
+            Node node,
+            boolean needsShardReports,
+            @Nullable List<Integer> contestedShardIds,
+            @Nullable LogPosition shardBase) {
         boolean hasNewVerdict = node.isLagging() != node.getHeartbeat().isLagging();
         if (needsShardReports
                 || hasNewVerdict

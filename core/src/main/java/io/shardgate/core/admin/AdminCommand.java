@@ -210,9 +210,9 @@ public sealed interface AdminCommand {
     @Tag(100)
     record PreviewBalancer() implements AdminCommand {}
 
-/** Evens out the groups by their current load and size, without the balancer's delays. Pending until no move helps. */
-@Tag(value = 105, level = 4)
-record RebalanceGroups() implements AdminCommand {}
+    /** Evens out the groups by their current load and size, without the balancer's delays. Pending until no move helps. */
+    @Tag(value = 105, level = 4)
+    record RebalanceGroups() implements AdminCommand {}
 
     /** Keeps the balancer and drains from moving the shard. Aborts their running move of it, and is pending until that ends. */
     @Tag(101)

@@ -97,7 +97,7 @@ public sealed interface ControlMessage extends Message {
             @Tag(29) boolean excludesBlankFollowers,
             @Tag(66) long continuityId,
             @Tag(67) @Nullable LogPosition missingLogEnd,
-@Tag(140) long shardBaseIndex)
+            @Tag(140) long shardBaseIndex)
             implements ControlMessage {}
 
     /**
@@ -142,7 +142,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(10) boolean isLagging,
             @Tag(11) @Nullable ClockReading clock,
             @Tag(60) @Nullable List<Integer> contestedShardIds,
-@Tag(70) @Nullable LogPosition shardBase) implements ControlMessage {}
+            @Tag(70) @Nullable LogPosition shardBase)
+            implements ControlMessage {}
 
     /** Tells a process that asks to join which version of the member list its heartbeats must name. */
     @Tag(86)
@@ -378,6 +379,19 @@ public sealed interface ControlMessage extends Message {
             @Tag(9) @Nullable MoveProgress move,
             @Tag(10) long scannedKeyCount,
             @Tag(11) List<SequenceRange> lostRanges) {
-public ShardReport withLostRanges(List<SequenceRange> ranges) {
-return new ShardReport(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, ranges); } }
+        public ShardReport withLostRanges(List<SequenceRange> ranges) {
+            return new ShardReport(
+                    route,
+                    isServed,
+                    isImporting,
+                    highestMoveId,
+                    sequence,
+                    sizeBytes,
+                    readCount,
+                    writeCount,
+                    move,
+                    scannedKeyCount,
+                    ranges);
+        }
+    }
 }

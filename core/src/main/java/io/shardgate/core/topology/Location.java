@@ -3,14 +3,19 @@ package io.shardgate.core.topology;
 import io.shardgate.core.codec.Tag;
 
 /** Where a process runs. An empty name is unknown. Zones of different regions are different, even with equal names. */
-public record Location(@Tag(1) String region, @Tag(2) String zone, @Tag(3) String host) {
+public record Location(
+        @Tag(1) String region, @Tag(2) String zone, @Tag(3) String host) {
     public static final Location UNKNOWN = new Location("", "");
 
-    public Location(String region, String zone) { this(region, zone, ""); }
+    public Location(String region, String zone) {
+        this(region, zone, "");
+    }
 
-public Location withoutHost() { return host.isEmpty() ? this : new Location(region, zone); }
+    public Location withoutHost() {
+        return host.isEmpty() ? this : new Location(region, zone);
+    }
 
-public boolean hasZone() {
+    public boolean hasZone() {
         return !zone.isEmpty();
     }
 

@@ -32,7 +32,7 @@ public abstract class DiskHost extends Host {
     boolean areCopiesStalled;
     long sendDelayNanos;
     long sentCheckpointBytes;
-long storePaddingBytes;
+    long storePaddingBytes;
     boolean isCorrupt;
     IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;
@@ -147,8 +147,10 @@ long storePaddingBytes;
         reserveBytes = byteCount;
     }
 
-/** Adds {@code byteCount} to the reported size of each store and checkpoint, but not to the used space. */
-public final void setStorePaddingBytes(long byteCount) { storePaddingBytes = byteCount; }
+    /** Adds {@code byteCount} to the reported size of each store and checkpoint, but not to the used space. */
+    public final void setStorePaddingBytes(long byteCount) {
+        storePaddingBytes = byteCount;
+    }
 
     public final VolumeSpace getVolumeSpace() {
         if (volumeBytes == 0) {

@@ -27,8 +27,11 @@ public final class FleetCommand implements Runnable {
     @Option(names = "--shards", paramLabel = "N", description = "Shards, from 20 to 16384.")
     private int shardCount = 512;
 
-@Option(names = "--history-moves", paramLabel = "N", description = "Also compare the idle cost after this many moves with a new cluster's.")
-private int historyMoveCount;
+    @Option(
+            names = "--history-moves",
+            paramLabel = "N",
+            description = "Also compare the idle cost after this many moves with a new cluster's.")
+    private int historyMoveCount;
 
     @Option(names = "--help", usageHelp = true, description = "Prints this help.")
     boolean isHelpRequested;
@@ -46,7 +49,9 @@ private int historyMoveCount;
         }
         FleetSimulation simulation = new FleetSimulation(groupCount, routerCount, shardCount);
         printMeasurements(simulation.measureWork());
-if (historyMoveCount > 0) { printMeasurements(simulation.measureHistory(historyMoveCount)); }
+        if (historyMoveCount > 0) {
+            printMeasurements(simulation.measureHistory(historyMoveCount));
+        }
         printMeasurements(simulation.measureMemory());
     }
 

@@ -1,9 +1,5 @@
 package io.shardgate.simulator.fleet;
 
-import java.util.function.ToLongFunction;
-import java.util.function.BiConsumer;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static io.shardgate.simulator.runtime.Durations.MICROSECOND;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
@@ -34,12 +30,16 @@ import io.shardgate.simulator.workload.Write;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.lang.ref.Reference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Measures what a cluster of a given size costs its coordinator and routers: idle, per move and per election. */
 public final class FleetSimulation {
@@ -51,12 +51,13 @@ public final class FleetSimulation {
 
     public static final String HISTORY_BYTES = "History: ratio of idle coordinator bytes";
 
-static final int MOVE_COUNT = 20;
-private static final int HISTORY_PHASE_COUNT = 41;
+    static final int MOVE_COUNT = 20;
+    private static final int HISTORY_PHASE_COUNT = 41;
     private static final int PHASE_SECONDS = 5;
-private static final int QUIESCENCE_SECONDS = 30;
+    private static final int QUIESCENCE_SECONDS = 30;
 
-    private record Cost(Traffic traffic, long coordinatorCpuNanos, long routerCpuNanos, long storageCpuNanos, long metadataBytes) {}
+    private record Cost(
+            Traffic traffic, long coordinatorCpuNanos, long routerCpuNanos, long storageCpuNanos, long metadataBytes) {}
 
     private final SimulationContext context = new SimulationContext(1, null);
     private final Scheduler scheduler = context.scheduler();
@@ -99,30 +100,32 @@ private static final int QUIESCENCE_SECONDS = 30;
     }
 
     /** Follows {@link #measureWork}. Returns the idle cost after {@code moveCount} further moves, relative to that of a new cluster. */
-public Map<String, Double> measureHistory(int moveCount) {
-measurements.clear();
-moveRandomShards(moveCount);
-FleetSimulation control = new FleetSimulation(settings.groupCount(), settings.routerCount(), settings.shardCount());
-control.measureWork();
-for (FleetSimulation simulation : List.of(this, control)) {
-simulation.scheduler.runFor(QUIESCENCE_SECONDS * SECOND);
-simulation.cluster.listStorageHosts().forEach(Host::startCpuMeasurement);
-}
-// The phases alternate, so that both clusters have the same compiled code and the same load on the host.
-List<Cost> costs = new ArrayList<>();
-List<Cost> controlCosts = new ArrayList<>();
-for (int phase = 0; phase < HISTORY_PHASE_COUNT; phase++) {
-costs.add(measurePhase(() -> {}));
-controlCosts.add(control.measurePhase(() -> {}));
-}
-BiConsumer<String, ToLongFunction<Cost>> ratioRecorder = (name, metric) -> addMeasurement(name, computeMedian(costs, metric), (double) computeMedian(controlCosts, metric));
-ratioRecorder.accept(HISTORY_BYTES, cost -> cost.traffic.byteCount());
-ratioRecorder.accept("History: ratio of idle coordinator CPU", Cost::coordinatorCpuNanos);
-ratioRecorder.accept("History: ratio of idle storage CPU", Cost::storageCpuNanos);
-return new LinkedHashMap<>(measurements);
-}
+    public Map<String, Double> measureHistory(int moveCount) {
+        measurements.clear();
+        moveRandomShards(moveCount);
+        FleetSimulation control =
+                new FleetSimulation(settings.groupCount(), settings.routerCount(), settings.shardCount());
+        control.measureWork();
+        for (FleetSimulation simulation : List.of(this, control)) {
+            simulation.scheduler.runFor(QUIESCENCE_SECONDS * SECOND);
+            simulation.cluster.listStorageHosts().forEach(Host::startCpuMeasurement);
+        }
+        // The phases alternate, so that both clusters have the same compiled code and the same load on the host.
+        List<Cost> costs = new ArrayList<>();
+        List<Cost> controlCosts = new ArrayList<>();
+        for (int phase = 0; phase < HISTORY_PHASE_COUNT; phase++) {
+            costs.add(measurePhase(() -> {}));
+            controlCosts.add(control.measurePhase(() -> {}));
+        }
+        BiConsumer<String, ToLongFunction<Cost>> ratioRecorder = (name, metric) ->
+                addMeasurement(name, computeMedian(costs, metric), (double) computeMedian(controlCosts, metric));
+        ratioRecorder.accept(HISTORY_BYTES, cost -> cost.traffic.byteCount());
+        ratioRecorder.accept("History: ratio of idle coordinator CPU", Cost::coordinatorCpuNanos);
+        ratioRecorder.accept("History: ratio of idle storage CPU", Cost::storageCpuNanos);
+        return new LinkedHashMap<>(measurements);
+    }
 
-/** Stops the cluster, and returns the heap that is freed with each kind of state machine. */
+    /** Stops the cluster, and returns the heap that is freed with each kind of state machine. */
     public Map<String, Double> measureMemory() {
         measurements.clear();
         List<StateMachine> coordinators = listStateMachines(
@@ -159,30 +162,38 @@ return new LinkedHashMap<>(measurements);
     private void moveShard(int shardId, int targetGroupId) {
         long endNanos = scheduler.getNowNanos() + PHASE_SECONDS * SECOND / (MOVE_COUNT + 1);
         awaitMove(startMove(shardId, targetGroupId));
-scheduler.runFor(endNanos - scheduler.getNowNanos());
-}
+        scheduler.runFor(endNanos - scheduler.getNowNanos());
+    }
 
-/** Runs as many moves at once as there are groups, of the shards in turn. */
-private void moveRandomShards(int moveCount) {
-int[] ownerIds = cluster.fetchStatus().shards().stream().mapToInt(ClusterStatus.ShardStatus::groupId).toArray();
-Queue<MoveStatus> runningMoves = new ArrayDeque<>();
-for (int index = 0; index < moveCount; index++) {
-int shardId = index % ownerIds.length;
-ownerIds[shardId] = (ownerIds[shardId] + 1 + context.random().nextInt(settings.groupCount() - 1)) % settings.groupCount();
-runningMoves.add(startMove(shardId, ownerIds[shardId]));
-if (runningMoves.size() == Math.min(settings.groupCount(), ownerIds.length)) { awaitMove(runningMoves.remove()); }
-}
-runningMoves.forEach(this::awaitMove);
-}
+    /** Runs as many moves at once as there are groups, of the shards in turn. */
+    private void moveRandomShards(int moveCount) {
+        int[] ownerIds = cluster.fetchStatus().shards().stream()
+                .mapToInt(ClusterStatus.ShardStatus::groupId)
+                .toArray();
+        Queue<MoveStatus> runningMoves = new ArrayDeque<>();
+        for (int index = 0; index < moveCount; index++) {
+            int shardId = index % ownerIds.length;
+            ownerIds[shardId] = (ownerIds[shardId] + 1 + context.random().nextInt(settings.groupCount() - 1))
+                    % settings.groupCount();
+            runningMoves.add(startMove(shardId, ownerIds[shardId]));
+            if (runningMoves.size() == Math.min(settings.groupCount(), ownerIds.length)) {
+                awaitMove(runningMoves.remove());
+            }
+        }
+        runningMoves.forEach(this::awaitMove);
+    }
 
-private MoveStatus startMove(int shardId, int targetGroupId) {
-return cluster.runCommand(new AdminCommand.MoveShard(shardId, targetGroupId), AdminResult.Move.class).move();
-}
+    private MoveStatus startMove(int shardId, int targetGroupId) {
+        return cluster.runCommand(new AdminCommand.MoveShard(shardId, targetGroupId), AdminResult.Move.class)
+                .move();
+    }
 
-private void awaitMove(MoveStatus started) {
-MoveStatus move = cluster.runCommand(new AdminCommand.AwaitMove(started.moveId()), AdminResult.Move.class).move();
+    private void awaitMove(MoveStatus started) {
+        MoveStatus move = cluster.runCommand(new AdminCommand.AwaitMove(started.moveId()), AdminResult.Move.class)
+                .move();
         if (move.phase() != Phase.COMPLETED) {
-            throw new InvariantViolation("Liveness", "move has not completed: " + move); }
+            throw new InvariantViolation("Liveness", "move has not completed: " + move);
+        }
     }
 
     private void measureElection() {
@@ -221,7 +232,7 @@ MoveStatus move = cluster.runCommand(new AdminCommand.AwaitMove(started.moveId()
         long endNanos = scheduler.getNowNanos() + PHASE_SECONDS * SECOND;
         long coordinatorCpuNanos = sumCpuNanos(cluster.getCoordinators());
         long routerCpuNanos = sumCpuNanos(cluster.getRouters());
-long storageCpuNanos = sumCpuNanos(cluster.listStorageHosts());
+        long storageCpuNanos = sumCpuNanos(cluster.listStorageHosts());
         long metadataBytes = cluster.getMetadata().getWrittenBytes();
         Traffic traffic = meter.measureTraffic(() -> {
             action.run();
@@ -230,7 +241,8 @@ long storageCpuNanos = sumCpuNanos(cluster.listStorageHosts());
         return new Cost(
                 traffic,
                 sumCpuNanos(cluster.getCoordinators()) - coordinatorCpuNanos,
-                sumCpuNanos(cluster.getRouters()) - routerCpuNanos, sumCpuNanos(cluster.listStorageHosts()) - storageCpuNanos,
+                sumCpuNanos(cluster.getRouters()) - routerCpuNanos,
+                sumCpuNanos(cluster.listStorageHosts()) - storageCpuNanos,
                 cluster.getMetadata().getWrittenBytes() - metadataBytes);
     }
 
@@ -239,10 +251,10 @@ long storageCpuNanos = sumCpuNanos(cluster.listStorageHosts());
     }
 
     private static long computeMedian(List<Cost> costs, ToLongFunction<Cost> metric) {
-return costs.stream().mapToLong(metric).sorted().toArray()[costs.size() / 2];
-}
+        return costs.stream().mapToLong(metric).sorted().toArray()[costs.size() / 2];
+    }
 
-private static long sumCpuNanos(List<? extends Host> hosts) {
+    private static long sumCpuNanos(List<? extends Host> hosts) {
         return hosts.stream().mapToLong(Host::getCpuNanos).sum();
     }
 

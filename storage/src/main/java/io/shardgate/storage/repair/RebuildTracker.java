@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Measures the copies that a member makes from its peers until it has every store, and sets their rate. */
 final class RebuildTracker {
     private static final double RATE_SMOOTHING_FACTOR = 0.2;
-private static final long LARGE_STORE_BYTES = 32 << 20;
+    private static final long LARGE_STORE_BYTES = 32 << 20;
 
     private final CopyRateController rateController;
     private final Set<Integer> neededShardIds = new HashSet<>();
@@ -39,9 +39,11 @@ private static final long LARGE_STORE_BYTES = 32 << 20;
         return rateController.getBytesPerSecond();
     }
 
-    boolean isLargeStore(int shardId) { return getSizeBytes(shardId) >= LARGE_STORE_BYTES; }
+    boolean isLargeStore(int shardId) {
+        return getSizeBytes(shardId) >= LARGE_STORE_BYTES;
+    }
 
-private long getSizeBytes(int shardId) {
+    private long getSizeBytes(int shardId) {
         return sizesByShardId.getOrDefault(shardId, 0L);
     }
 

@@ -39,8 +39,6 @@ public final class RepairService implements ReplicaSet.DamageListener {
     /** The follower refuses a sequence that it has not reached, so a large copy gives it this time to reach it. */
     private static final long SOURCE_DELAY_NANOS = 100 * MILLISECOND;
 
-    
-
     private final NodeContext context;
     private final MemberData data;
     private final PeerReports peerReports;
@@ -238,34 +236,53 @@ public final class RepairService implements ReplicaSet.DamageListener {
         }
     }
 
-/** Copies the stores that {@link CopySlots} admits. A shard that no peer supplies lets the next one begin. */
-private void advanceShards(List<ShardState> damagedShards, RebuildTracker tracker) {
-CopySlots slots = new CopySlots(tracker);
-List<ShardRepair> copyingRepairs = repairs.values().stream().filter(repair -> repair.getFetcher().isCopying()).toList();
-copyingRepairs.forEach(slots::addRepair);
-tracker.recordCopiedBytes(sumCopiedBytes());
-long bytesPerSecond = tracker.getRateLimit() / Math.max(1, copyingRepairs.size());
-Set<Integer> remainingShardIds = new HashSet<>();
-for (ShardState shard : damagedShards) {
-StoreId storeId = shard.getStoreId();
-ShardRepair repair = repairs.get(storeId);
-boolean wasCopying = repair != null && copyingRepairs.contains(repair);
-if (wasCopying || data.replicas().findReplica(storeId) != null || slots.hasFreeSlot()) {
-repair = repairs.computeIfAbsent(storeId, _ -> new ShardRepair(context, data, shard, peerReports, slots.isPrimaryNextSource(), () -> stepTask.scheduleRun(0)));
-if (!tracker.isLargeStore(shard.getShardId()) || context.getNanoTime() - repair.getStartNanos() >= SOURCE_DELAY_NANOS) {
-repair.advanceRepair(bytesPerSecond);
-}
-if (!wasCopying && repair.needsCopy() && !repair.getFetcher().isFailing()) { slots.addRepair(repair); }
-} else if (repair != null) { repair.cancelCopy(); }
-if (repair == null || repair.needsCopy()) { remainingShardIds.add(shard.getShardId()); }
-}
-tracker.setRemainingShards(remainingShardIds);
-tracker.recordCopiedBytes(sumCopiedBytes());
-}
+    /** Copies the stores that {@link CopySlots} admits. A shard that no peer supplies lets the next one begin. */
+    private void advanceShards(List<ShardState> damagedShards, RebuildTracker tracker) {
+        CopySlots slots = new CopySlots(tracker);
+        List<ShardRepair> copyingRepairs = repairs.values().stream()
+                .filter(repair -> repair.getFetcher().isCopying())
+                .toList();
+        copyingRepairs.forEach(slots::addRepair);
+        tracker.recordCopiedBytes(sumCopiedBytes());
+        long bytesPerSecond = tracker.getRateLimit() / Math.max(1, copyingRepairs.size());
+        Set<Integer> remainingShardIds = new HashSet<>();
+        for (ShardState shard : damagedShards) {
+            StoreId storeId = shard.getStoreId();
+            ShardRepair repair = repairs.get(storeId);
+            boolean wasCopying = repair != null && copyingRepairs.contains(repair);
+            if (wasCopying || data.replicas().findReplica(storeId) != null || slots.hasFreeSlot()) {
+                repair = repairs.computeIfAbsent(
+                        storeId,
+                        _ -> new ShardRepair(
+                                context,
+                                data,
+                                shard,
+                                peerReports,
+                                slots.isPrimaryNextSource(),
+                                () -> stepTask.scheduleRun(0)));
+                if (!tracker.isLargeStore(shard.getShardId())
+                        || context.getNanoTime() - repair.getStartNanos() >= SOURCE_DELAY_NANOS) {
+                    repair.advanceRepair(bytesPerSecond);
+                }
+                if (!wasCopying && repair.needsCopy() && !repair.getFetcher().isFailing()) {
+                    slots.addRepair(repair);
+                }
+            } else if (repair != null) {
+                repair.cancelCopy();
+            }
+            if (repair == null || repair.needsCopy()) {
+                remainingShardIds.add(shard.getShardId());
+            }
+        }
+        tracker.setRemainingShards(remainingShardIds);
+        tracker.recordCopiedBytes(sumCopiedBytes());
+    }
 
-private long sumCopiedBytes() {
-return repairs.values().stream().mapToLong(repair -> repair.getFetcher().getCopiedBytes()).sum();
-}
+    private long sumCopiedBytes() {
+        return repairs.values().stream()
+                .mapToLong(repair -> repair.getFetcher().getCopiedBytes())
+                .sum();
+    }
 
     private RebuildTracker startRebuild() {
         if (rebuild == null) {

@@ -29,21 +29,30 @@ final class ShardRepair {
     private final LogCursor cursor;
     private final Runnable stepRequester;
     private final long startNanos;
-private final boolean prefersPrimary;
+    private final boolean prefersPrimary;
     private StoreFetcher.Target target;
     private long firstIndex;
     private long nextIndex;
     private boolean hasInstalledCopy;
 
     /** {@code stepRequester} causes a call of {@link #advanceRepair} in a later event. */
-    ShardRepair(NodeContext context, MemberData data, ShardState shard, PeerReports peers, boolean prefersPrimary, Runnable stepRequester) {
+    ShardRepair(
+            NodeContext context,
+            MemberData data,
+            ShardState shard,
+            PeerReports peers,
+            boolean prefersPrimary,
+            Runnable stepRequester) {
         this.data = data;
         this.shard = shard;
         this.damagedReplica = shard.getReplica();
         this.target = new StoreFetcher.Target(
                 shard.getStoreId(), shard.getSequence(), data.state().getRecoveryTerm());
-        this.fetcher = new StoreFetcher(context, data.member(), () -> prefersPrimary ? peers.listCopySources(shard).reversed() : peers.listCopySources(shard));
-this.prefersPrimary = prefersPrimary;
+        this.fetcher = new StoreFetcher(
+                context,
+                data.member(),
+                () -> prefersPrimary ? peers.listCopySources(shard).reversed() : peers.listCopySources(shard));
+        this.prefersPrimary = prefersPrimary;
         this.startNanos = context.getNanoTime();
         this.cursor = new LogCursor(data.log(), stepRequester);
         this.stepRequester = stepRequester;
@@ -62,11 +71,15 @@ this.prefersPrimary = prefersPrimary;
         return isCurrent() && !shard.getReplica().equals(damagedReplica);
     }
 
-    int getShardId() { return shard.getShardId(); }
+    int getShardId() {
+        return shard.getShardId();
+    }
 
-boolean prefersPrimary() { return prefersPrimary; }
+    boolean prefersPrimary() {
+        return prefersPrimary;
+    }
 
-long getStartNanos() {
+    long getStartNanos() {
         return startNanos;
     }
 

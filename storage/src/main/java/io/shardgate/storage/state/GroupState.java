@@ -59,8 +59,8 @@ public final class GroupState {
     private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
     private final List<ShardState> knownShards = new ArrayList<>();
 
-/** Those of {@link #knownShards} that are not absent. A change replaces the list. */
-private List<ShardState> shards = List.of();
+    /** Those of {@link #knownShards} that are not absent. A change replaces the list. */
+    private List<ShardState> shards = List.of();
 
     /** The index of the last entry that has taken effect. */
     private long commitIndex;
@@ -71,7 +71,7 @@ private List<ShardState> shards = List.of();
     private int formatLevel;
     private @Nullable Exclusion exclusion;
     private long changeCount;
-private long lastRemovalIndex;
+    private long lastRemovalIndex;
     private boolean isAdvancing;
     private int pendingStoreCount;
 
@@ -121,15 +121,19 @@ private long lastRemovalIndex;
     }
 
     /** Returns the shards that the group holds or is receiving. */
-public List<ShardState> listShards() {
+    public List<ShardState> listShards() {
         return shards;
     }
 
-/** Also returns the former shards, whose number grows with the group's history. Periodic work must not use it. */
-public List<ShardState> listKnownShards() { return knownShards; }
+    /** Also returns the former shards, whose number grows with the group's history. Periodic work must not use it. */
+    public List<ShardState> listKnownShards() {
+        return knownShards;
+    }
 
-/** Returns the highest {@link ShardState#getChangeIndex} that an absent shard has had. */
-public long getLastRemovalIndex() { return lastRemovalIndex; }
+    /** Returns the highest {@link ShardState#getChangeIndex} that an absent shard has had. */
+    public long getLastRemovalIndex() {
+        return lastRemovalIndex;
+    }
 
     /** Returns the shards of which this member needs a store, and has no intact one. */
     public List<ShardState> listDamagedShards() {
@@ -162,9 +166,9 @@ public long getLastRemovalIndex() { return lastRemovalIndex; }
         formatLevel = Math.max(FormatLevels.MIN_SUPPORTED, snapshot.formatLevel());
         pools = Objects.requireNonNullElse(snapshot.pools(), PoolCatalog.EMPTY);
         commitIndex = snapshot.index();
-lastRemovalIndex = commitIndex;
-knownShards.forEach(shard -> shard.changeIndex = commitIndex);
-updateShardList();
+        lastRemovalIndex = commitIndex;
+        knownShards.forEach(shard -> shard.changeIndex = commitIndex);
+        updateShardList();
         exclusion = snapshot.exclusion();
         knownCommitIndex = commitIndex;
         recoveries = snapshot.listAllRecoveries();
@@ -412,10 +416,14 @@ updateShardList();
         boolean wasUnknown = shard.route.generation() == 0;
         boolean hadStore = shard.phase.hasStore();
         boolean wasAbsent = shard.phase == ShardPhase.ABSENT;
-transition.accept(shard);
-shard.changeIndex = commitIndex;
-if (shard.phase == ShardPhase.ABSENT) { lastRemovalIndex = commitIndex; }
-if (wasAbsent != (shard.phase == ShardPhase.ABSENT)) { updateShardList(); }
+        transition.accept(shard);
+        shard.changeIndex = commitIndex;
+        if (shard.phase == ShardPhase.ABSENT) {
+            lastRemovalIndex = commitIndex;
+        }
+        if (wasAbsent != (shard.phase == ShardPhase.ABSENT)) {
+            updateShardList();
+        }
         if (!hadStore) {
             // A salvage finds a shard only in the saved state.
             changeCount++;
@@ -464,9 +472,13 @@ if (wasAbsent != (shard.phase == ShardPhase.ABSENT)) { updateShardList(); }
 
     private ShardState addShard(ShardState shard) {
         shardsById.put(ShardIds.computeHashKey(shard.getShardId()), shard);
-        knownShards.add(shard); return shard; }
+        knownShards.add(shard);
+        return shard;
+    }
 
-private void updateShardList() {
-shards = knownShards.stream().filter(shard -> shard.phase != ShardPhase.ABSENT).toList();
-}
+    private void updateShardList() {
+        shards = knownShards.stream()
+                .filter(shard -> shard.phase != ShardPhase.ABSENT)
+                .toList();
+    }
 }

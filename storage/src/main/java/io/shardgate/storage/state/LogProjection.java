@@ -33,7 +33,8 @@ public final class LogProjection {
         index = data.state().getCommitIndex();
         recoveryTerm = data.state().getRecoveryTerm();
         data.state()
-                .listKnownShards().forEach(shard -> shardsById.put(shard.getShardId(), new ShardState(shard.createSnapshot())));
+                .listKnownShards()
+                .forEach(shard -> shardsById.put(shard.getShardId(), new ShardState(shard.createSnapshot())));
     }
 
     /** Returns the index of the last entry that the projection includes. */

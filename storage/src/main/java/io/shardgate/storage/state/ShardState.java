@@ -31,10 +31,10 @@ public final class ShardState {
     /** The size of the writes that have committed since this object was created. It is neither logged nor saved. */
     long committedBytes;
 
-/** No later entry has changed the route, the phase, the moves or the lost ranges. It is neither logged nor saved. */
-long changeIndex;
+    /** No later entry has changed the route, the phase, the moves or the lost ranges. It is neither logged nor saved. */
+    long changeIndex;
 
-/** The clock sequence of the group's last restart, until the shard has skipped to it; otherwise 0. */
+    /** The clock sequence of the group's last restart, until the shard has skipped to it; otherwise 0. */
     long restartSequence;
 
     /** The last term in which this member appended a restart skip. It is neither logged nor saved. */
@@ -120,9 +120,11 @@ long changeIndex;
         return phase;
     }
 
-    public long getChangeIndex() { return changeIndex; }
+    public long getChangeIndex() {
+        return changeIndex;
+    }
 
-public long getHighestMoveId() {
+    public long getHighestMoveId() {
         return highestMoveId;
     }
 

@@ -53,8 +53,10 @@ final class ShardTransitions {
                 shard.restartSequence = 0;
             }
         }
-        if (sequence != shard.sequence + 1) { shard.changeIndex = index; }
-shard.sequence = sequence;
+        if (sequence != shard.sequence + 1) {
+            shard.changeIndex = index;
+        }
+        shard.sequence = sequence;
     }
 
     /** Passes each shard that {@code control} changes, with its transition, to {@code shardChanger}, which must run that. */
