@@ -37,8 +37,7 @@ final class ScrubSchedule {
     void updateShards() {
         timesByShardId
                 .keySet()
-                .removeIf(shardId -> !(state.findShard(shardId) instanceof ShardState shard
-                        && shard.getPhase().isOwner()));
+                .removeIf(shardId -> { ShardState shard = state.findShard(shardId); return shard == null || !shard.getPhase().isOwner(); });
         for (ShardState shard : state.listShards()) {
             if (shard.getPhase().isOwner()) {
                 getTimes(shard);
