@@ -34,7 +34,7 @@ public final class ShardState {
     /** No later entry has changed the route, the phase, the moves or the lost ranges. It is neither logged nor saved. */
     long changeIndex;
 
-    /** The clock sequence of the group's last restart, until the shard has skipped to it; otherwise 0. */
+    /** The clock sequence of the group's last restart or failover, until the shard has skipped to it; otherwise 0. */
     long restartSequence;
 
     /** The last term in which this member appended a restart skip. It is neither logged nor saved. */
