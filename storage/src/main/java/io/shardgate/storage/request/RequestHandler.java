@@ -4,6 +4,7 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
@@ -44,7 +45,7 @@ public final class RequestHandler {
     /** Below this utilization, commits are not slow because of their size. */
     private static final double MIN_PACING_UTILIZATION = 0.25;
 
-    private static final long SWITCHOVER_HOLD_NANOS = 250 * MILLISECOND;
+    private static final long SWITCHOVER_HOLD_NANOS = PrepareSwitchover.HOLD_MILLIS * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
     private record Serving(Primary primary, WriteExecutor writes, ShardAccess access) {}
