@@ -35,9 +35,10 @@ final class ScrubSchedule {
 
     /** Notes the shards that the group has gained or lost. */
     void updateShards() {
-        timesByShardId
-                .keySet()
-                .removeIf(shardId -> { ShardState shard = state.findShard(shardId); return shard == null || !shard.getPhase().isOwner(); });
+        timesByShardId.keySet().removeIf(shardId -> {
+            ShardState shard = state.findShard(shardId);
+            return shard == null || !shard.getPhase().isOwner();
+        });
         for (ShardState shard : state.listShards()) {
             if (shard.getPhase().isOwner()) {
                 getTimes(shard);
