@@ -9,6 +9,7 @@ import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.message.Message;
@@ -42,6 +43,8 @@ import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.TrafficReporter;
+import io.shardgate.router.transaction.TransactionPlan;
+import io.shardgate.router.transaction.Transactions;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +75,8 @@ public final class Router implements StateMachine {
     private final RequestMonitor monitor;
     private final PoolRefresher poolRefresher;
     private final FloorAnnouncer floorAnnouncer;
+    private final Transactions transactions;
+
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
 
@@ -102,6 +107,9 @@ public final class Router implements StateMachine {
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
         floorAnnouncer = new FloorAnnouncer(environment);
+
+        transactions = new Transactions(
+                environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
         trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
@@ -179,6 +187,10 @@ public final class Router implements StateMachine {
 
     /** Routes {@code request}, and calls {@code callback} exactly once, possibly before returning. */
     public void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
+        if (TransactionPlan.hasSeveralParts(request.command(), getPools())) {
+            transactions.submitTransaction(request, callback);
+            return;
+        }
         routes.getShard(request.shardId()).countRequest();
         if (request.command().type() == CommandType.SHARDSCAN && getPools().hasPools()) {
             dispatcher.submitRequest(request, page -> poolRefresher.completeScanPage(request, page, callback));
@@ -267,6 +279,8 @@ public final class Router implements StateMachine {
                 floorAnnouncer.handleReply(node, reply);
                 reachability.handlePingReply(node, reply);
             }
+            case TransactionReport report -> transactions.handleReport(report);
+
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

@@ -62,6 +62,7 @@ final class SlowReadResults {
                 : AdmissionLimits.REQUEST_TIMEOUT_NANOS;
         long nowNanos = environment.getNanoTime();
         if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR
+                || !result.isShareable()
                 || (result.deadlines() != null && result.deadlines().dependsOnTime())) {
             return;
         }
