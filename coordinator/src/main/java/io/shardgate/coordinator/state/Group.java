@@ -30,6 +30,7 @@ public final class Group {
 
     public final int id;
     public final CompleteLogs completeLogs;
+    public final NodeHosts hosts;
     public final GroupConfirmation confirmation;
 
     /** The shards that the map places in this group. */
@@ -39,6 +40,9 @@ public final class Group {
     /** The primary's latest shard reports; absent until it has sent them to this coordinator. */
     @Nullable
     List<ShardReport> shardReports;
+
+    /** The term and log index up to which the primary may omit unchanged state from its shard reports. */
+    private @Nullable LogPosition shardBase;
 
     private final Map<String, Node> nodes;
     private final MetadataWriter writer;
@@ -50,6 +54,7 @@ public final class Group {
         this.id = stored.groupId();
         this.stored = stored;
         this.nodes = nodes;
+        this.hosts = new NodeHosts(nodes);
         this.writer = writer;
         this.completeLogs = new CompleteLogs(this, metadataEpoch);
         this.confirmation = new GroupConfirmation(this, metadataEpoch);
@@ -77,6 +82,14 @@ public final class Group {
 
     public void setShardReports(@Nullable List<ShardReport> shardReports) {
         this.shardReports = shardReports;
+    }
+
+    public @Nullable LogPosition getShardBase() {
+        return shardBase;
+    }
+
+    public void setShardBase(LogPosition shardBase) {
+        this.shardBase = shardBase;
     }
 
     GroupRecord getRecord() {
