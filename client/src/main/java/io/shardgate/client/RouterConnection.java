@@ -33,6 +33,7 @@ final class RouterConnection extends RespConnection {
     private long fragmentBytes;
     private int pendingCount;
     private boolean isReady;
+    private boolean hasRepeatedHandshake;
     private boolean isDraining;
     private boolean wasLastCallRefused;
     private boolean hasOwnReply;
@@ -137,14 +138,14 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName, "TRANSACTIONS");
     }
 
     @Override
     protected void handleReply(RespReplyParser reply) {
         hasProgressed = true;
         if (reply.isError()) {
-            closeConnection(reply.readError());
+            handleConnectionError(reply.readError());
             return;
         }
         boolean isPush = reply.isPush();
@@ -181,6 +182,16 @@ final class RouterConnection extends RespConnection {
             call.completeCall(newSequence, reply);
         } else {
             dispatcher.handleCallError(call, errorText, newSequence);
+        }
+    }
+
+    /** A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while that router runs. */
+    private void handleConnectionError(String errorText) {
+        if (!isReady && !hasRepeatedHandshake && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
+            hasRepeatedHandshake = true;
+            sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+        } else {
+            closeConnection(errorText);
         }
     }
 

@@ -37,7 +37,7 @@ class PoolRoutingTest extends PoolScenario {
     void equalSlotsOfDifferentPoolsAreCrossSlot() {
         assertThat(runPipeline(
                         "DEL " + EU_KEY + " " + US_KEY,
-                        "TXN 3 SET " + EU_KEY + " 1 3 SET " + US_KEY + " 1",
+                        "TXN 3 DEL " + EU_KEY + " " + US_KEY,
                         "TXN 2 GET " + EU_KEY + " 4 SCAN 0 MATCH " + US_KEY + "*"))
                 .allMatch(reply -> reply.hasErrorPrefix("CROSSSLOT"));
         assertThat(runPipeline("MULTI", "SET " + EU_KEY + " 1", "SET " + US_KEY + " 1", "EXEC")
@@ -49,6 +49,13 @@ class PoolRoutingTest extends PoolScenario {
                         .getText())
                 .startsWith("CROSSSLOT");
         assertThat(scanKeys()).isEmpty();
+    }
+
+    @Test
+    void transactionWritesEqualSlotsOfDifferentPools() {
+        assertThat(runPipeline("TXN 3 SET " + EU_KEY + " 1 3 SET " + US_KEY + " 2", "GET " + EU_KEY, "GET " + US_KEY))
+                .map(Reply::toString)
+                .containsExactly("[1, [OK, OK]]", "1", "2");
     }
 
     @Test

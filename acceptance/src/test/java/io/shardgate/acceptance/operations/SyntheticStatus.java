@@ -55,6 +55,7 @@ final class SyntheticStatus {
                 2,
                 new PlacementStatus(List.of(), List.of(), ""),
                 List.of(),
+                List.of(),
                 List.of());
     }
 

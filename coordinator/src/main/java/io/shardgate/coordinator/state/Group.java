@@ -2,6 +2,7 @@ package io.shardgate.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.Downtime;
 import io.shardgate.coordinator.metadata.MetadataWriter;
@@ -29,6 +30,7 @@ public final class Group {
 
     public final int id;
     public final CompleteLogs completeLogs;
+    public final NodeHosts hosts;
     public final GroupConfirmation confirmation;
 
     /** The shards that the map places in this group. */
@@ -38,6 +40,9 @@ public final class Group {
     /** The primary's latest shard reports; absent until it has sent them to this coordinator. */
     @Nullable
     List<ShardReport> shardReports;
+
+    /** The term and log index up to which the primary may omit unchanged state from its shard reports. */
+    private @Nullable LogPosition shardBase;
 
     private final Map<String, Node> nodes;
     private final MetadataWriter writer;
@@ -49,6 +54,7 @@ public final class Group {
         this.id = stored.groupId();
         this.stored = stored;
         this.nodes = nodes;
+        this.hosts = new NodeHosts(nodes);
         this.writer = writer;
         this.completeLogs = new CompleteLogs(this, metadataEpoch);
         this.confirmation = new GroupConfirmation(this, metadataEpoch);
@@ -78,6 +84,14 @@ public final class Group {
         this.shardReports = shardReports;
     }
 
+    public @Nullable LogPosition getShardBase() {
+        return shardBase;
+    }
+
+    public void setShardBase(LogPosition shardBase) {
+        this.shardBase = shardBase;
+    }
+
     GroupRecord getRecord() {
         return stored;
     }
@@ -89,6 +103,10 @@ public final class Group {
             throw new IllegalStateException(
                     "groupId=" + id + " cannot go from allocatedTerm=" + stored.allocatedTerm() + " to allocatedTerm="
                             + changed.allocatedTerm() + " with appointedTerm=" + changed.appointedTerm());
+        }
+        if (!changed.getPhase().canFollow(getPhase())) {
+            throw new IllegalStateException(
+                    "groupId=" + id + " cannot go from phase=" + getPhase() + " to phase=" + changed.getPhase());
         }
         if (!changed.equals(stored)) {
             stored = changed;
@@ -149,8 +167,16 @@ public final class Group {
         return stored.route();
     }
 
+    public GroupPhase getPhase() {
+        return stored.getPhase();
+    }
+
+    public void enterPhase(GroupPhase phase) {
+        updateRecord(current -> current.withPhase(phase));
+    }
+
     public boolean isCreated() {
-        return stored.isCreated();
+        return getPhase().isCreated();
     }
 
     public boolean isDraining() {
@@ -158,7 +184,7 @@ public final class Group {
     }
 
     public boolean isRecovering() {
-        return stored.isRecovering();
+        return getPhase() instanceof GroupPhase.Recovering;
     }
 
     long getAppointedTerm() {
@@ -166,7 +192,7 @@ public final class Group {
     }
 
     public boolean isRebuilding() {
-        return stored.isRebuilding();
+        return getPhase() instanceof GroupPhase.Rebuilding;
     }
 
     public @Nullable Downtime getDowntime() {

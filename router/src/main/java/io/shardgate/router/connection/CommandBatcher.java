@@ -6,7 +6,6 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
-import io.shardgate.protocol.command.SetOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
@@ -53,15 +52,6 @@ final class CommandBatcher {
                 : command.findFirstKey() != null
                         && command.steps().size() <= MAX_BATCHED_STEP_COUNT
                         && command.steps().stream().noneMatch(step -> step.type() == CommandType.KEYVERSION);
-    }
-
-    /** Returns whether the reply of {@code write} may have stored values. Nothing would bound those of a batch of plain writes. */
-    static boolean mayReturnValues(DataCommand write) {
-        return switch (write.type()) {
-            case SET -> SetOptions.parseOptions(write.arguments()).returnsOldValue();
-            case TXN -> write.steps().stream().anyMatch(CommandBatcher::mayReturnValues);
-            default -> write.type().mayReturnValues();
-        };
     }
 
     /** Returns the next command on the slot of {@code command}, if both are batchable and of the same kind. */

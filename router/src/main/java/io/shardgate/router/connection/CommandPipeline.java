@@ -146,6 +146,13 @@ final class CommandPipeline {
         limitSkippedWrites();
     }
 
+    /** Lets further input run behind the errors that were sent before, even if the connection always has unparsed input. */
+    void handleEmptySocket() {
+        if (!skippedWrites.isEmpty() && !stallGuard.isClientClosed()) {
+            skippedWrites.handleDrainedInput(channel.getReceivedBytes());
+        }
+    }
+
     /** Lets further input run behind the failed writes whose errors have been sent. A closed client has sent all of its input before. */
     void limitSkippedWrites() {
         if (skippedWrites.isEmpty() || channel.hasUnsentOutput() || stallGuard.isClientClosed()) {
@@ -238,7 +245,7 @@ final class CommandPipeline {
         };
         command.error = error;
         if (successorError != null && command.isWrite) {
-            skippedWrites.addCause(command, command.slots[0], successorError);
+            skippedWrites.addCauses(command, successorError);
         }
         completeCommand(command, null, reply);
     }
@@ -334,11 +341,10 @@ final class CommandPipeline {
             readyCommands.remove();
             waitingCount--;
             command.startNanos = router.getEnvironment().getNanoTime();
-            CallResult error = command.isWrite && command.error == null
-                    ? skippedWrites.findError(command.slots[0], command.index, command.inputStartOffset)
-                    : command.error;
+            CallResult error =
+                    command.isWrite && command.error == null ? skippedWrites.findError(command) : command.error;
             if (error != null) {
-                skippedWrites.addCause(command, command.slots[0], error);
+                skippedWrites.addCauses(command, error);
                 finishCommand(command, null, error.reply());
             } else {
                 Objects.requireNonNull(command.action).accept(command);

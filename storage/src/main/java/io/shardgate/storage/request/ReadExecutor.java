@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
@@ -21,6 +22,7 @@ import io.shardgate.storage.shard.StoreView;
 import io.shardgate.storage.state.ShardState;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads that have passed their checks, on the event loop if their records are cached. */
@@ -44,6 +46,7 @@ final class ReadExecutor {
     private final RoleManager roles;
     private final WorkerQueues workers;
     private final ExpiredReads expiredReads;
+    private final KeyLockWaiters lockWaiters;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
@@ -56,7 +59,9 @@ final class ReadExecutor {
             Responder responder,
             RoleManager roles,
             WorkerQueues workers,
-            ExpiredReads expiredReads) {
+            ExpiredReads expiredReads,
+            KeyLockWaiters lockWaiters) {
+        this.lockWaiters = lockWaiters;
         this.expiredReads = expiredReads;
         this.environment = context.environment();
         this.workers = workers;
@@ -80,6 +85,11 @@ final class ReadExecutor {
 
     /** Reads the shard as it is committed now. */
     void executeRead(StorageRequest call, ShardState shard) {
+        if (call.requiredSequence == NO_SEQUENCE) {
+            call.requiredSequence = call.isFresh()
+                    ? shard.getReplica().getCommittedSequence()
+                    : Math.max(call.floorSequence, call.request.tokenSequence());
+        }
         executeRead(call, shard, shard.getReplica());
     }
 
@@ -149,7 +159,10 @@ final class ReadExecutor {
                         : StoreView.MAX_PLAYER_BYTES;
         try {
             ReadResult result = engine.executeRead(
-                    replica.createCommittedReader(maxBytes), arguments, expiredReads.createContext(call));
+                    replica.createCommittedReader(maxBytes),
+                    arguments,
+                    expiredReads.createContext(call),
+                    call.requiredSequence);
             sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
@@ -208,7 +221,8 @@ final class ReadExecutor {
         }
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
         ExecutionContext context = expiredReads.createContext(call);
-        view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments, context), result -> {
+        Supplier<ReadResult> read = () -> engine.executeRead(view, arguments, context, call.requiredSequence);
+        view.runCommand(WorkerLane.READ, timer, read, result -> {
             if (result.isPresent()) {
                 // The reply of a watch is the sequence itself, which changes without its rows.
                 if (!isCommand(arguments, "SHARDWATCH")) {
@@ -236,10 +250,15 @@ final class ReadExecutor {
 
     private void sendResult(
             StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
-        if (expiredReads.interceptResult(call, result)) {
+        if (result.blockingLock() != null) {
+            lockWaiters.addWaiter(call, result.blockingLock());
+            releaseDuplicates(call, replica, sequence, null);
+            return;
+        } else if (expiredReads.interceptResult(call, result)) {
             releaseDuplicates(call, replica, sequence, null);
             return;
         }
+        call.transactionSequence = replica.getTransactions().getLastSequence();
         readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);
@@ -247,6 +266,6 @@ final class ReadExecutor {
         shard.countReads(1, result.scannedKeyCount());
         long entry = call.isFresh() ? sequence : Math.max(call.request.tokenSequence(), result.observedSequence());
         responder.sendReply(call, result.reply(), entry, false);
-        releaseDuplicates(call, replica, sequence, result);
+        releaseDuplicates(call, replica, sequence, result.isShareable() ? result : null);
     }
 }

@@ -4,8 +4,10 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.message.TimingMessage.ReadFloor;
@@ -27,6 +29,7 @@ import io.shardgate.storage.state.ShardState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -44,7 +47,7 @@ public final class RequestHandler {
     /** Below this utilization, commits are not slow because of their size. */
     private static final double MIN_PACING_UTILIZATION = 0.25;
 
-    private static final long SWITCHOVER_HOLD_NANOS = 250 * MILLISECOND;
+    private static final long SWITCHOVER_HOLD_NANOS = PrepareSwitchover.HOLD_MILLIS * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
     private record Serving(Primary primary, WriteExecutor writes, ShardAccess access) {}
@@ -57,6 +60,8 @@ public final class RequestHandler {
     private final AdmissionQueue writeQueue;
     private final DuplicateRequests duplicateWrites;
     private final HeldCalls heldCalls;
+    private final KeyLockWaiters lockWaiters;
+    private final TransactionReporter transactionReporter;
     private final LargeWriteWindow largeWrites;
     private final DominantFlow writeFlows = new DominantFlow();
     private final ReadConfirmations confirmations;
@@ -110,6 +115,8 @@ public final class RequestHandler {
                 this::isWriteFlowPaused);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::queueConfirmed);
+        this.lockWaiters = new KeyLockWaiters(context, data.state(), responder, this::dispatchCall);
+        this.transactionReporter = new TransactionReporter(context, data, lockWaiters);
         WorkerQueues workers = new WorkerQueues(context.environment());
         this.writeContext = new WriteContext(
                 context,
@@ -118,18 +125,26 @@ public final class RequestHandler {
                 new WriteMetrics(context.getMetrics()),
                 workers,
                 new WriteLocks(responder),
+                (call, lock) -> {
+                    largeWrites.endStep(call);
+                    lockWaiters.addWaiter(call, lock);
+                },
                 this::dispatchWrite);
         this.pendingReplies =
                 new PendingReplies(responder, plainWrites, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
                 context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
-        this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads);
+        this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads, lockWaiters);
     }
 
     public void handleRequest(Peer router, DataRequest request) {
         StorageRequest call = new StorageRequest(router, request);
         call.recordArrival(context.getNanoTime());
+        // The node's own writes have no router time.
+        if (!call.isWrite() || request.routerTimeMillis() != 0) {
+            transactionReporter.recordRouter(router);
+        }
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (ages.hasWatchBeforeStart(request)) {
@@ -158,6 +173,7 @@ public final class RequestHandler {
     }
 
     public void handleRouterTime(Peer router, PingReply reply) {
+        transactionReporter.recordRouter(router);
         transitGuard.recordRoundTrip(router, reply.pingId(), reply.routerTimeMillis());
     }
 
@@ -217,6 +233,7 @@ public final class RequestHandler {
 
     /** Dispatches the waiting requests again at the end of the event batch. */
     public void retryHeldCalls() {
+        lockWaiters.handleShardChange();
         heldCalls.requestRetry();
     }
 
@@ -233,6 +250,7 @@ public final class RequestHandler {
 
     public void handleCommit() {
         largeWrites.scheduleRelease();
+        lockWaiters.requestRelease();
         writeQueue.resumeFlows();
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
@@ -241,12 +259,19 @@ public final class RequestHandler {
         ages.handleDisconnect(peer);
         plainWrites.handleDisconnect(peer);
         transitGuard.handleDisconnect(peer);
+        transactionReporter.handleDisconnect(peer);
+    }
+
+    /** Returns the shard's unresolved transactions, if it has any and this node is its primary. */
+    public Optional<TransactionReport> createTransactionReport(ShardState shard) {
+        return serving == null ? Optional.empty() : transactionReporter.createReport(shard);
     }
 
     public void handleTick() {
         ages.handleTick();
         transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();
+        transactionReporter.sendReports(serving != null);
         reads.refuseExpiredDuplicates();
         duplicateWrites.removeExpired(context.getNanoTime()).forEach(call -> refuseCall(call, RefusalReason.EXPIRED));
     }
@@ -355,6 +380,7 @@ public final class RequestHandler {
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
             serving.writes().executeWrite(call, shard);
+            lockWaiters.handleWrite(call);
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();

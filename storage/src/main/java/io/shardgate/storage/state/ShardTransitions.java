@@ -53,6 +53,9 @@ final class ShardTransitions {
                 shard.restartSequence = 0;
             }
         }
+        if (sequence != shard.sequence + 1) {
+            shard.changeIndex = index;
+        }
         shard.sequence = sequence;
     }
 
