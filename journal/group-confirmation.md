@@ -28,7 +28,8 @@ power loss during a rebuild. That case is left to the routers' reports, and belo
 
 A superseded process that has kept running, cut off from the coordinators, still counts as joined. If its successor and the primary have committed without the third member,
 and both fail as the coordinators return to old disks, the two remaining processes confirm the old member list. Their reports equal those after the loss of a
-primary together with a reboot of the coordinators, which must fail over. That takes two running processes for one member, and was not reproduced.
+primary together with a reboot of the coordinators, which must fail over. That takes two running processes for one member. `supersededProcessThatStillRunsDoesNotConfirmTheGroup` is expected to fail.
+The argument has had no independent check, and does not hold for coordinators whose records show the rollback: they could require all three members.
 
 ## Tests
 

@@ -220,6 +220,11 @@ class ContinuityRecordTest {
 
         assertGroupIsStopped();
         assertThat(follower.getStatus().isServing()).isFalse();
+
+        // A third running member confirms the group, so that the follower joins.
+        primary.replaceImage(new DiskImage());
+        primary.startProcess();
+        assertGroupIsStopped();
     }
 
     /** The former primary has an uncommitted entry. After 100 deposits it needs a snapshot. */

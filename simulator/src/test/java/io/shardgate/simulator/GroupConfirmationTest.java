@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.testing.ExpectedFailure;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
@@ -67,6 +68,22 @@ class GroupConfirmationTest {
 
         assertGroupIsStopped();
         assertWriteIsKept();
+    }
+
+    @Test
+    @ExpectedFailure("DurableLog")
+    void supersededProcessThatStillRunsDoesNotConfirmTheGroup() {
+        Map<String, byte[]> oldMetadata = copyMetadata();
+        List<Fault> partitions = List.of(isolateHost(syncFollower), isolateHost(asyncFollower));
+        StorageHost clone = scenario.startDuplicate(asyncFollower, asyncFollower.getImage().createCopy(), false);
+        scenario.submitDeposit();
+
+        stopCoordinatorsAndRouters();
+        List.of(primary, clone).forEach(Host::killProcess);
+        startCoordinators(oldMetadata);
+        partitions.forEach(Fault::endFault);
+
+        assertGroupIsStopped();
     }
 
     /** The old disk joins in one epoch, and confirms the next one, whose metadata has allocated the last term without appointing it. */

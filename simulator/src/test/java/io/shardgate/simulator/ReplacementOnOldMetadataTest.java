@@ -82,6 +82,25 @@ class ReplacementOnOldMetadataTest {
         assertPrimaryCommitsNothing();
     }
 
+    /** A disk that a deposed primary has verified reports the same as this one. */
+    @Test
+    void spareIsNotListedWithoutTheLogThatConfirmedTheGroup() {
+        Fault copyLoss = startBlockedRebuild();
+        Fault heartbeatLoss = scenario.cutFromCoordinators(spare);
+        copyLoss.endFault();
+        scenario.runUntil(() -> spare.getStatus().isVerified());
+        Fault appendLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(spare)));
+        scenario.submitDeposit();
+
+        restoreMetadata(scenario.cluster.getMetadata().copyContents());
+        heartbeatLoss.endFault();
+        scenario.runForMillis(10_000);
+
+        assertThat(spare.getStatus().isBlank()).isTrue();
+        appendLoss.endFault();
+        scenario.runUntil(() -> !spare.getStatus().isBlank());
+    }
+
     @Test
     void supersededSpareDoesNotLetAFollowerOfItsTermResume() {
         Fault copyLoss = startBlockedRebuild();
