@@ -34,8 +34,8 @@ final class CachePreloader {
     private static final int TASK_BYTES = 1 << 20;
     /** The share of the cache that one imported shard may fill whole. */
     private static final int WHOLE_SHARD_DIVISOR = 4;
-    /** A backlog that lasts longer comes from writes to ever new players, and a move does not wait for it. */
-    private static final long MAX_BACKLOG_NANOS = 10 * NodeContext.SECOND;
+    /** A move does not wait for a backlog of which no task has finished for this long. */
+    private static final long PROGRESS_TIMEOUT_NANOS = 10 * NodeContext.SECOND;
 
     private record PlayerLoad(int tagPrefix, boolean decodesPages) {}
 
@@ -49,8 +49,10 @@ final class CachePreloader {
 
         long remainingRangeBytes;
         boolean isLoadingRange;
-        /** When the backlog was last short. */
-        long shortNanos;
+        /** What its tasks have read since the backlog was last short. */
+        long loadedBytes;
+
+        long progressNanos;
 
         Optional<byte[]> pollTableStartKey() {
             return Optional.ofNullable(laterTables.poll()).map(RowTables::createStartKey);
@@ -108,11 +110,13 @@ final class CachePreloader {
         requestTasks();
     }
 
+    /** Returns whether waiting would warm the cache further. Beyond the cache's capacity, the loads only displace each other. */
     boolean isPreloading(ShardReplica replica) {
         Backlog backlog = backlogs.get(replica);
         return backlog != null
                 && backlog.isLong()
-                && context.node().getNanoTime() - backlog.shortNanos < MAX_BACKLOG_NANOS;
+                && backlog.loadedBytes < context.cache().getCapacityBytes()
+                && context.node().getNanoTime() - backlog.progressNanos < PROGRESS_TIMEOUT_NANOS;
     }
 
     void cancelRequests(ShardReplica replica) {
@@ -131,7 +135,8 @@ final class CachePreloader {
     private Backlog getBacklog(ShardReplica replica) {
         Backlog backlog = backlogs.computeIfAbsent(replica, _ -> new Backlog());
         if (!backlog.isLong()) {
-            backlog.shortNanos = context.node().getNanoTime();
+            backlog.loadedBytes = 0;
+            backlog.progressNanos = context.node().getNanoTime();
         }
         return backlog;
     }
@@ -219,9 +224,18 @@ final class CachePreloader {
                 },
                 result -> view.cacheRecordsAndClose(() -> {
                     runningTaskCount--;
+                    recordProgress(replica, view.getReadBytes());
                     callback.accept(result.orElse(Optional.empty()));
                     requestTasks();
                 }));
+    }
+
+    private void recordProgress(ShardReplica replica, long loadedBytes) {
+        Backlog backlog = backlogs.get(replica);
+        if (backlog != null) {
+            backlog.loadedBytes += loadedBytes;
+            backlog.progressNanos = context.node().getNanoTime();
+        }
     }
 
     private static void loadPlayer(StoreView view, PlayerLoad load) {
