@@ -158,7 +158,7 @@ public final class DirectFields {
         return Varints.readUnsigned(input) == createKey(tag, WIRETYPE_END_GROUP);
     }
 
-    private static int createKey(int tag, int wireType) {
+    static int createKey(int tag, int wireType) {
         return tag << WIRE_TYPE_BITS | wireType;
     }
 
@@ -172,7 +172,7 @@ public final class DirectFields {
     }
 
     /** Each buffer access checks its bounds, so the bytes are assembled in a word, whose unused part is overwritten later. */
-    private static void writeKeyAndVarint(ByteBuf output, int key, long value) {
+    static void writeKeyAndVarint(ByteBuf output, int key, long value) {
         long word = key;
         int shift = Byte.SIZE;
         long remaining = value;
@@ -189,7 +189,7 @@ public final class DirectFields {
         output.writeLongLE(word | remaining << shift).writerIndex(endIndex);
     }
 
-    private static long readKeyAndVarint(ByteBuf input, int key, long absentValue) {
+    static long readKeyAndVarint(ByteBuf input, int key, long absentValue) {
         int index = input.readerIndex();
         if (input.readableBytes() >= Long.BYTES) {
             long word = input.getLongLE(index);

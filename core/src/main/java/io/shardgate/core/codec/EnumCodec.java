@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes an enum constant as its tag. */
 final class EnumCodec implements ValueCodec {
@@ -29,6 +30,15 @@ final class EnumCodec implements ValueCodec {
         }
     }
 
+    Tag getTag(Object constant) {
+        return requireNonNull(tagsByConstant.get(constant));
+    }
+
+    @Nullable
+    Object findConstant(int tag) {
+        return constants.findValue(tag);
+    }
+
     @Override
     public int getWireType() {
         return WireFormat.WIRETYPE_VARINT;
@@ -36,7 +46,7 @@ final class EnumCodec implements ValueCodec {
 
     @Override
     public void writeValue(CodedOutputStream output, Object value, int formatLevel) throws IOException {
-        Tag tag = requireNonNull(tagsByConstant.get(value));
+        Tag tag = getTag(value);
         TagTable.checkLevel(value, tag.level(), formatLevel);
         output.writeEnumNoTag(tag.value());
     }
@@ -44,7 +54,7 @@ final class EnumCodec implements ValueCodec {
     @Override
     public Object readValue(CodedInputStream input) throws IOException {
         int tag = input.readEnum();
-        Object constant = constants.findValue(tag);
+        Object constant = findConstant(tag);
         if (constant == null) {
             throw new UnknownTagException(type, tag);
         }

@@ -133,7 +133,8 @@ public sealed interface DataMessage extends Message {
             implements DataMessage {}
 
     /**
-     * The request was not executed, except with {@link RefusalReason#OUTCOME_UNKNOWN}.
+     * The request was not executed, except with {@link RefusalReason#OUTCOME_UNKNOWN}. A refusal for load has no routes
+     * if the request's epoch is current.
      *
      * @param shardRoute the newest owner that the node knows, if any
      * @param groupRoute the newest roles that the node knows: of the group in {@code shardRoute}, or else its own

@@ -23,6 +23,9 @@ import static io.shardgate.core.codec.DirectFields.writeNullableBytes;
 import static io.shardgate.core.codec.DirectFields.writeStart;
 
 import io.netty.buffer.ByteBuf;
+import io.shardgate.core.codec.DirectEnumField;
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
@@ -45,11 +48,13 @@ import org.jspecify.annotations.Nullable;
 final class RequestPathCodecs {
     private static final int DATA_REQUEST = 1;
     private static final int DATA_REPLY = 2;
+    private static final int DATA_REFUSAL = 3;
     private static final int APPEND = 13;
     private static final int ACK = 14;
     private static final int READ_INDEX_REQUEST = 15;
     private static final int READ_INDEX_REPLY = 16;
     private static final int CHUNK_REPLY = 143;
+    private static final DirectEnumField<RefusalReason> REFUSAL_REASONS = new DirectEnumField<>(RefusalReason.class);
 
     private RequestPathCodecs() {}
 
@@ -58,6 +63,7 @@ final class RequestPathCodecs {
         switch (message) {
             case DataRequest request -> writeRequest(output, request);
             case DataReply reply -> writeReply(output, reply);
+            case DataRefusal refusal when refusal.shardRoute() == null && refusal.groupRoute() == null -> writeRefusal(output, refusal);
             case Append append -> writeAppend(output, append);
             case Ack ack -> writeAck(output, ack);
             case ReadIndexRequest request -> writeReadIndexRequest(output, request);
@@ -76,6 +82,7 @@ final class RequestPathCodecs {
         Message message = switch (tag) {
             case DATA_REQUEST -> readRequest(input);
             case DATA_REPLY -> readReply(input);
+            case DATA_REFUSAL -> readRefusal(input);
             case APPEND -> readAppend(input);
             case ACK -> readAck(input);
             case READ_INDEX_REQUEST -> new ReadIndexRequest(readLong(input, 1), readLong(input, 2), readLong(input, 3));
@@ -162,7 +169,19 @@ final class RequestPathCodecs {
         writeBytes(output, 2, reply.reply());
         writeLong(output, 3, reply.sequence());
         writeBoolean(output, 4, reply.isDuplicate());
-        RoutingHints hints = reply.hints();
+        writeHints(output, reply.hints());
+        writeEnd(output, DATA_REPLY);
+    }
+
+    private static void writeRefusal(ByteBuf output, DataRefusal refusal) {
+        writeStart(output, DATA_REFUSAL);
+        writeLong(output, 1, refusal.callId());
+        REFUSAL_REASONS.writeConstant(output, 2, refusal.reason());
+        writeHints(output, refusal.hints());
+        writeEnd(output, DATA_REFUSAL);
+    }
+
+    private static void writeHints(ByteBuf output, RoutingHints hints) {
         writeStart(output, 5);
         writeLong(output, 1, hints.term());
         writeLong(output, 2, hints.roleVersion());
@@ -172,7 +191,6 @@ final class RequestPathCodecs {
         writeLong(output, 6, hints.moveTargetGroupId());
         writeLong(output, 7, hints.commitIndex());
         writeEnd(output, 5);
-        writeEnd(output, DATA_REPLY);
     }
 
     private static @Nullable DataReply readReply(ByteBuf input) {
@@ -180,6 +198,18 @@ final class RequestPathCodecs {
         byte[] reply = readBytes(input, 2);
         long sequence = readLong(input, 3);
         boolean isDuplicate = readBoolean(input, 4);
+        RoutingHints hints = readHints(input);
+        return hints == null ? null : new DataReply(callId, reply, sequence, isDuplicate, hints);
+    }
+
+    private static @Nullable DataRefusal readRefusal(ByteBuf input) {
+        long callId = readLong(input, 1);
+        RefusalReason reason = REFUSAL_REASONS.readConstant(input, 2);
+        RoutingHints hints = readHints(input);
+        return reason == null || hints == null ? null : new DataRefusal(callId, reason, null, null, hints);
+    }
+
+    private static @Nullable RoutingHints readHints(ByteBuf input) {
         if (!readStart(input, 5)) {
             return null;
         }
@@ -191,7 +221,7 @@ final class RequestPathCodecs {
                 readInt(input, 5),
                 readInt(input, 6),
                 readLong(input, 7));
-        return readEnd(input, 5) ? new DataReply(callId, reply, sequence, isDuplicate, hints) : null;
+        return readEnd(input, 5) ? hints : null;
     }
 
     private static void writeAppend(ByteBuf output, Append append) {

@@ -87,7 +87,7 @@ final class Responder {
         Role role = roles.getRole();
         ShardRoute shardRoute = null;
         GroupRoute groupRoute = null;
-        if (call.request.clusterId() == data.member().getClusterId()) {
+        if (call.request.clusterId() == data.member().getClusterId() && needsRoutes(call, reason, shard)) {
             groupRoute = role == null ? null : role.getRoute();
             // A route older than the router's would only displace this group's roles.
             if (shard != null && shard.getRoute().generation() >= call.request.generation()) {
@@ -98,6 +98,15 @@ final class Responder {
         call.router.sendMessage(
                 new DataRefusal(call.request.callId(), reason, shardRoute, groupRoute, createHints(shard)));
         removeDuplicates(call).forEach(writeSubmitter);
+    }
+
+    /** Encoding the routes costs more than a cached read, so shedding load with them would add to the overload. */
+    private boolean needsRoutes(StorageRequest call, RefusalReason reason, @Nullable ShardState shard) {
+        boolean isLoadRefusal = reason == RefusalReason.OVERLOADED || reason == RefusalReason.EXPIRED || reason == RefusalReason.DISK_BUSY;
+        return !isLoadRefusal
+                || shard == null
+                || shard.getRoute().generation() != call.request.generation()
+                || data.member().getTerm() != call.request.term();
     }
 
     private List<StorageRequest> removeDuplicates(StorageRequest call) {
