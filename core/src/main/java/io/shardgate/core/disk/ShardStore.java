@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #findDamage} reports some. A damaged store can still be closed.
  */
 public interface ShardStore {
+    /** Half of the {@link #getCompactionBacklog} at which RocksDB delays writes, which would stall the stores of all shards. */
+    int HIGH_COMPACTION_BACKLOG = 4;
+
     /** Returns the sequence of the last applied batch. Does not block. */
     long getAppliedSequence();
 

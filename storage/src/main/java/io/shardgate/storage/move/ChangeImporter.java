@@ -2,6 +2,7 @@ package io.shardgate.storage.move;
 
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
+import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.ShardReplica;
@@ -16,9 +17,6 @@ import java.util.List;
 final class ChangeImporter {
     /** Leaves room in the tail index for the group's own writes. */
     private static final double IMPORT_TAIL_FRACTION = 0.5;
-
-    /** Half of the backlog at which RocksDB delays writes, which would stall the stores of all shards. */
-    private static final int MAX_COMPACTION_BACKLOG = 4;
 
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int UNCOMMITTED_TO_BATCH_BYTES_RATIO = 8;
@@ -131,7 +129,7 @@ final class ChangeImporter {
         AppendedBatch oldest = uncommittedBatches.peek();
         return uncommittedBytes >= UNCOMMITTED_TO_BATCH_BYTES_RATIO * maxBatchBytes
                 || context.data().replicas().isTailAbove(IMPORT_TAIL_FRACTION)
-                || shard.getReplica().getCompactionBacklog() >= MAX_COMPACTION_BACKLOG
+                || shard.getReplica().getCompactionBacklog() >= ShardStore.HIGH_COMPACTION_BACKLOG
                 || !context.primary().hasFollowerWithTailSpace()
                 || (oldest != null
                         && nowNanos - oldest.startNanos()

@@ -135,7 +135,7 @@ final class OutgoingMove {
                             context.primary().getMedianCommitLatencyNanos(),
                             requireNonNull(status).medianCommitLatencyNanos(),
                             (double) convergence.getWriteBytesPerSecond(),
-                            context.data().replicas().isTailAbove(0.5));
+                            context.data().replicas().areStoresBehind());
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
                     || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());

@@ -20,6 +20,7 @@ import io.shardgate.storage.log.ControlEntry.NoOperation;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
@@ -41,12 +42,13 @@ public final class Primary implements Role {
     /** Reads wait this long for the term's first commit, after which every shard can answer them. */
     private static final long FIRST_COMMIT_WAIT_NANOS = 1_000 * MILLISECOND;
 
-    private static final long MAX_BATCH_BYTES = 256 << 10;
+    private static final long FULL_BATCH_BYTES = 256 << 10;
 
     private final NodeContext context;
 
     private final ReplicatedLog log;
     private final GroupState state;
+    private final ReplicaSet replicas;
     private final Listener listener;
     private final PrimaryMetrics metrics;
     private final GroupClock groupClock;
@@ -89,6 +91,7 @@ public final class Primary implements Role {
 
         this.log = data.log();
         this.state = data.state();
+        this.replicas = data.replicas();
         this.listener = listener;
         this.metrics = metrics;
         this.groupClock = new GroupClock(context.environment(), context.clock());
@@ -190,6 +193,7 @@ public final class Primary implements Role {
 
     /** See {@link SlowCommitDetector#pollSlowIntervalCount}. */
     public long pollSlowIntervalCount() {
+        commitLatency.getSlowCommits().setStoresBehind(replicas.areStoresBehind());
         return commitLatency.getSlowCommits().pollSlowIntervalCount(context.getNanoTime());
     }
 
@@ -338,6 +342,9 @@ public final class Primary implements Role {
 
     @Override
     public void handleDurable() {
+        if (unsubmittedBytes >= FULL_BATCH_BYTES) {
+            flushTask.deferRun();
+        }
         advanceCommit();
     }
 
@@ -395,9 +402,11 @@ public final class Primary implements Role {
 
     private void flushBatch() {
         boolean isPreviousCommitted = state.getCommitIndex() >= log.getSubmittedIndex();
+        // A queue of batches of this size would limit the log to one of them per sync, however slow the syncs are.
+        boolean isBatchFull = unsubmittedBytes >= FULL_BATCH_BYTES && !log.isWriting();
         if (log.getSubmittedIndex() < log.getLastIndex()
                 && !isSubmissionSuspended
-                && (isPreviousCommitted || isFlushUrgent || unsubmittedBytes >= MAX_BATCH_BYTES)) {
+                && (isPreviousCommitted || isFlushUrgent || isBatchFull)) {
             log.submitBatch();
             unsubmittedBytes = 0;
             commitLatency.recordSubmission(log.getLastIndex(), context.getNanoTime());

@@ -12,6 +12,10 @@ import java.util.Arrays;
 final class SlowCommitDetector {
     private static final int BASELINE_INTERVAL_COUNT = 256;
     private static final int MIN_BASELINE_INTERVAL_COUNT = 10;
+
+    /** The baseline does not exceed the slowest of this many last intervals, so an earlier bulk load does not raise it. */
+    private static final int RECENT_INTERVAL_COUNT = 32;
+
     private static final double BASELINE_QUANTILE = 0.9;
     private static final double TOLERANCE_FACTOR = 1.2;
     private static final long TOLERANCE_NANOS = MILLISECOND / 2;
@@ -35,6 +39,7 @@ final class SlowCommitDetector {
     private double latencySum;
     private double squaredLatencySum;
     private boolean isCopyRunning;
+    private boolean areStoresBehind;
     private long lastPollNanos;
 
     /** A running copy calls this at each tick, which keeps its intervals out of the baseline. */
@@ -42,6 +47,11 @@ final class SlowCommitDetector {
         isCopyRunning = true;
         lastPollNanos = nowNanos;
         return slowIntervalCount;
+    }
+
+    /** While the stores are behind, every interval of a copy is slow: their write stall would reach the commits too late. */
+    void setStoresBehind(boolean areStoresBehind) {
+        this.areStoresBehind = areStoresBehind;
     }
 
     void recordCommit(long nowNanos, long latencyNanos) {
@@ -66,7 +76,7 @@ final class SlowCommitDetector {
             baselineLatencies[(int) (baselineCount++ % BASELINE_INTERVAL_COUNT)] = latencyNanos;
         }
         // Up to a tenth of the intervals exceed the baseline without a copy too, so an isolated one does not count.
-        slowIntervalCount += isSlow && slownessScore > 0 ? 1 : 0;
+        slowIntervalCount += (isSlow && slownessScore > 0) || (isCopyRunning && areStoresBehind) ? 1 : 0;
         slownessScore = Math.clamp(
                 slownessScore + (isSlow ? SLOW_INTERVAL_WEIGHT : -1L), 0, MIN_RATE_SCORE + SLOW_INTERVAL_WEIGHT);
     }
@@ -74,6 +84,10 @@ final class SlowCommitDetector {
     private long computeBaselineNanos() {
         long[] latencies = Arrays.copyOf(baselineLatencies, (int) Math.min(baselineCount, BASELINE_INTERVAL_COUNT));
         Arrays.sort(latencies);
-        return latencies[(int) (latencies.length * BASELINE_QUANTILE)];
+        long recentMaxNanos = 0;
+        for (long index = Math.max(0, baselineCount - RECENT_INTERVAL_COUNT); index < baselineCount; index++) {
+            recentMaxNanos = Math.max(recentMaxNanos, baselineLatencies[(int) (index % BASELINE_INTERVAL_COUNT)]);
+        }
+        return Math.min(recentMaxNanos, latencies[(int) (latencies.length * BASELINE_QUANTILE)]);
     }
 }

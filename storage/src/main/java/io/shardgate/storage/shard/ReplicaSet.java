@@ -147,6 +147,11 @@ public final class ReplicaSet {
         return replicaContext.tailUsage().isAbove(fractionOfLimit);
     }
 
+    /** Returns whether the stores are halfway to delaying writes, so that background work must leave the disk to them. */
+    public boolean areStoresBehind() {
+        return isTailAbove(0.5) || context.disk().getVolumeSpace().backlog() >= ShardStore.HIGH_COMPACTION_BACKLOG;
+    }
+
     public long getTailBytes() {
         return replicaContext.tailUsage().getUsedBytes();
     }
