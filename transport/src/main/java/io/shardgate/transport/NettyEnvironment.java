@@ -8,6 +8,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
@@ -23,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +63,8 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private final Consumer<Throwable> failureHandler;
     private final BatchingEventLoop eventLoop;
     private final WorkerPools workerPools;
+    private final List<Runnable> unsubmittedReads = new ArrayList<>();
+    private final CoalescedTask readSubmissionTask = new CoalescedTask(this, this::submitReads);
     private final LostCpuMeter lostCpuMeter = new LostCpuMeter();
     private final Metrics metrics;
     private final RandomGenerator random = createRandom();
@@ -346,7 +350,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
 
     @Override
     public <T> void runBlocking(WorkerLane lane, Callable<T> task, Consumer<T> callback) {
-        workerPools.getLane(lane).execute(() -> {
+        Runnable guardedTask = () -> {
             if (isStopped()) {
                 return;
             }
@@ -356,7 +360,19 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
             } catch (Throwable e) {
                 reportFailure(e);
             }
-        });
+        };
+        if (lane == WorkerLane.READ && eventLoop.inEventLoop()) {
+            unsubmittedReads.add(guardedTask);
+            readSubmissionTask.deferRun();
+        } else {
+            workerPools.getLane(lane).execute(guardedTask);
+        }
+    }
+
+    /** Only the first of consecutive submissions costs the event loop a wake-up; each woken thread wakes the next. */
+    private void submitReads() {
+        unsubmittedReads.forEach(workerPools.getLane(WorkerLane.READ)::execute);
+        unsubmittedReads.clear();
     }
 
     @Override
