@@ -12,6 +12,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
+import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
@@ -41,6 +42,9 @@ public final class RequestHandler {
     /** Below this utilization, commits are not slow because of their size. */
     private static final double MIN_PACING_UTILIZATION = 0.25;
 
+    /** The JVM's threshold for its optimizing compiler. */
+    private static final int MAX_WARM_UP_WRITE_COUNT = 15_000;
+
     private static final long SWITCHOVER_HOLD_NANOS = 250 * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
@@ -67,6 +71,7 @@ public final class RequestHandler {
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
+    private int warmUpWriteCount;
     private boolean isHoldingWrites;
     private long holdDeadlineNanos;
 
@@ -181,6 +186,25 @@ public final class RequestHandler {
             for (StorageRequest call : WarmUpCalls.createWrites(shard.getShardId())) {
                 serving.writes().executeWithoutLogging(call, shard.getReplica());
             }
+        }
+    }
+
+    /**
+     * Executes a write that resembles {@code importedWrite} without logging it, until the code of a cache miss is compiled. That of
+     * a primary without such writes of its own is too slow for a busy shard; see journal/cache-misses.md.
+     */
+    public void warmUpWritePath(ShardState shard, byte[] importedWrite) {
+        if (serving != null
+                && warmUpWriteCount < MAX_WARM_UP_WRITE_COUNT
+                && importedWrite.length < AdmissionLimits.BULK_BYTES
+                && !shard.isDamaged()
+                && !shard.getReplica().mayHaveFormat1Rows()
+                && shard.getReplica().getSizeBytes() > context.settings().rowCacheBytes() / 4
+                && !writeContext.workers().isBusy(SizeClass.ORDINARY)) {
+            warmUpWriteCount++;
+            StorageRequest call = WarmUpCalls.createSimilarWrite(
+                    ShardWrite.decodePayload(importedWrite), context.clock().getReading().timeMillis());
+            serving.writes().executeWithoutLogging(call, shard.getReplica());
         }
     }
 

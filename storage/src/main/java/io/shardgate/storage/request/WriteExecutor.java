@@ -83,12 +83,16 @@ final class WriteExecutor {
                 context.metrics(),
                 context.workers(),
                 new WriteLocks(context.responder()),
-                _ -> {});
+                finished -> {
+                    SpeculativeResult result = requireNonNull(finished.operation).getResult();
+                    boolean _ = result != null && result.isValidIn(replica);
+                });
         TimeBounds time = clock.computeBounds(call);
         try {
             context.engine().executeWrite(replica.createAppendedReader(null), call.getWriteRequest(), time);
         } catch (CacheMissException miss) {
-            new WriteOperation(isolated, call).executeOnWorker(replica, time, miss);
+            call.operation = new WriteOperation(isolated, call);
+            call.operation.executeOnWorker(replica, time, miss);
         }
     }
 
