@@ -89,6 +89,11 @@ public final class StoredHash {
         if (pagedFields != null) {
             pagedFields.finishConversion(lastFields);
         }
+        saveHead();
+    }
+
+    /** Saves the hash even if no field has changed. */
+    void saveHead() {
         isModified = true;
         saveChanges();
     }

@@ -7,6 +7,7 @@ import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Outside a forced recovery, only a member with every committed entry is eligible. The replies are those of listed incarnations. */
 public final class AppointmentRule {
@@ -78,8 +79,10 @@ public final class AppointmentRule {
 
     /** Returns whether the running members would suffice if no disk was restored, and nothing shows that they lack an entry. */
     public static boolean canResume(Group group) {
-        List<Vote> votes =
-                predictVotes(group).stream().map(Vote::assumeCurrentDisk).toList();
+        Stream<Vote> predicted = group.confirmation.isPending() && !group.isRebuilding()
+                ? group.confirmation.listReportsOfListedDisks().stream().map(report -> Vote.predictVote(report, group))
+                : predictVotes(group).stream();
+        List<Vote> votes = predicted.map(Vote::assumeCurrentDisk).toList();
         return filterEligible(votes, group).stream().anyMatch(vote -> isMostAdvanced(vote, listVoters(votes)));
     }
 

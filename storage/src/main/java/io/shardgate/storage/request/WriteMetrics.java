@@ -14,6 +14,7 @@ record WriteMetrics(
         LongConsumer workerWriteCounter,
         LongConsumer exclusiveWriteCounter,
         LongConsumer convertedKeyCounter,
+        LongConsumer sweptKeyCounter,
         LongConsumer chunkCounter,
         LongConsumer byteCounter,
         LongConsumer expiringRecordByteCounter,
@@ -29,6 +30,7 @@ record WriteMetrics(
                 metrics.createCounter(
                         "shardgate_exclusive_writes_total", "Repeated writes for which a whole slot or shard waited"),
                 metrics.createCounter("shardgate_converted_keys_total", "Keys converted from format 1 as primary"),
+                metrics.createCounter("shardgate_swept_keys_total", "Expired keys that the sweep deleted as primary"),
                 metrics.createCounter("shardgate_staged_chunks_total", "Chunks of long values logged as primary"),
                 metrics.createCounter("shardgate_logged_bytes_total", "Bytes of the writes logged as primary"),
                 createRecordByteCounter(metrics, "expiring"),
