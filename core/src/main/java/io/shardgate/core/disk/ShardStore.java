@@ -21,6 +21,11 @@ public interface ShardStore {
     /** Applies {@code changes} in order and records {@code sequence}, atomically but not durably. */
     void applyBatch(List<RowChange> changes, long sequence);
 
+    /** Like {@link #applyBatch}, but omits most of the optional work that reads the disk, because further batches wait. */
+    default void applyUrgentBatch(List<RowChange> changes, long sequence) {
+        applyBatch(changes, sequence);
+    }
+
     /** Makes the batches applied before the call durable. */
     void flushStore();
 

@@ -73,9 +73,18 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public void applyBatch(List<RowChange> changes, long sequence) {
+        writeBatch(changes, sequence, false);
+    }
+
+    @Override
+    public void applyUrgentBatch(List<RowChange> changes, long sequence) {
+        writeBatch(changes, sequence, true);
+    }
+
+    private void writeBatch(List<RowChange> changes, long sequence, boolean isUrgent) {
         calls.runOperation("write", () -> {
             calls.throwBackgroundFailure();
-            writer.applyBatch(changes, sequence);
+            writer.applyBatch(changes, sequence, isUrgent);
         });
     }
 

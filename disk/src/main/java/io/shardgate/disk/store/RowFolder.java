@@ -87,7 +87,7 @@ final class RowFolder {
             }
             iterator.status();
             if (!changes.isEmpty()) {
-                writer.applyBatch(changes, writer.getAppliedSequence());
+                writer.applyBatch(changes, writer.getAppliedSequence(), false);
                 requestSnapshot();
             }
             return iterator.isValid() ? iterator.key() : null;

@@ -24,6 +24,9 @@ final class StoreWriter {
     /** A head or page is folded once for about this many appended bytes. */
     private static final int MEAN_APPENDED_BYTES = 64 << 10;
 
+    /** Replaces that in an urgent batch. A fold waits for the disk, and 35 MB/s of appends would need 500 of them a second. */
+    private static final int URGENT_MEAN_APPENDED_BYTES = 16 * MEAN_APPENDED_BYTES;
+
     private final StoreContext context;
     private final RocksDB database;
     private final StoreSizes sizes;
@@ -52,9 +55,9 @@ final class StoreWriter {
         return discardedRanges;
     }
 
-    synchronized void applyBatch(List<RowChange> changes, long sequence) throws RocksDBException {
+    synchronized void applyBatch(List<RowChange> changes, long sequence, boolean isUrgent) throws RocksDBException {
         StoreMaintenance maintenance = context.maintenance();
-        byte[] encodedBatch = WriteBatchEncoder.encodeBatch(prepareChanges(changes, sequence));
+        byte[] encodedBatch = WriteBatchEncoder.encodeBatch(prepareChanges(changes, sequence, isUrgent));
         prepareWrite(encodedBatch.length);
         try (WriteBatch batch = new WriteBatch(encodedBatch)) {
             database.write(context.resources().getWriteOptions(), batch);
@@ -104,7 +107,7 @@ final class StoreWriter {
     }
 
     /** Coalesces and folds the rows, compresses or splits their values, trims the ranges and appends the sequence. */
-    private List<RowChange> prepareChanges(List<RowChange> changes, long sequence) throws RocksDBException {
+    private List<RowChange> prepareChanges(List<RowChange> changes, long sequence, boolean isUrgent) throws RocksDBException {
         List<RowChange> prepared = new ArrayList<>();
         for (RowKey key : loader.takeOversizedKeys()) {
             byte[] row = loadRow(key.bytes());
@@ -121,7 +124,7 @@ final class StoreWriter {
                     prepared.add(
                             context.splitter().shouldSplit(change)
                                     ? RecordSplitter.writeParts(change, sequence, this::writePart)
-                                    : encodeChange(isFoldDue(change, random) ? foldChange(change) : change));
+                                    : encodeChange(isFoldDue(change, random, isUrgent) ? foldChange(change) : change));
             }
         }
         prepared.add(SequenceRow.createChange(sequence));
@@ -132,11 +135,11 @@ final class StoreWriter {
      * The record cache folds the rows that it holds. This bounds all others without a counter for each row: one grows to n times
      * {@link #MEAN_APPENDED_BYTES} with a probability below exp(-n).
      */
-    private static boolean isFoldDue(RowChange change, RandomGenerator random) {
+    private static boolean isFoldDue(RowChange change, RandomGenerator random, boolean isUrgent) {
         return RowTables.hasFields(change.key())
                 && change.value().length
                         > (change.kind() == RowChange.Kind.APPEND
-                                ? random.nextInt(MEAN_APPENDED_BYTES)
+                                ? random.nextInt(isUrgent ? URGENT_MEAN_APPENDED_BYTES : MEAN_APPENDED_BYTES)
                                 : MEAN_APPENDED_BYTES);
     }
 

@@ -12,6 +12,7 @@ final class ReadSet {
     private long[] hashes = new long[8];
     private int hashCount;
     private boolean hasAllRows;
+    private boolean hasHeadRange;
 
     /** A bit for the low six bits of each hash, which saves most searches for a small command. */
     private long hashBits;
@@ -36,6 +37,7 @@ final class ReadSet {
     void addHeadRange(byte[] fromKey, byte[] toKey) {
         int tagPrefix = RowTables.getTagPrefix(fromKey);
         addHash(tagPrefix);
+        hasHeadRange = true;
         hasAllRows |= Arrays.compareUnsigned(toKey, RowTables.createPrefixEnd(HeadFilter.createKey(tagPrefix))) > 0;
     }
 
@@ -50,6 +52,20 @@ final class ReadSet {
 
     LongStream streamHashes() {
         return Arrays.stream(hashes, 0, hashCount);
+    }
+
+    boolean hasOnlySingleRows() {
+        return !hasAllRows && !hasHeadRange;
+    }
+
+    /** Returns whether {@code tail} changes one of the rows after {@code sequence}. Requires {@link #hasOnlySingleRows}. */
+    boolean isChangedIn(TailIndex tail, long sequence) {
+        for (int index = 0; index < hashCount; index++) {
+            if (tail.hasChange(hashes[index], sequence)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasHash(long hash) {

@@ -110,6 +110,19 @@ final class TailIndex {
         return changes;
     }
 
+    /** Returns whether a row with {@code keyHash} has changed after {@code afterSequence}, other than by a discard of its range. */
+    boolean hasChange(long keyHash, long afterSequence) {
+        for (int i = segments.length - 1; i >= 0 && segments[i].lastSequence > afterSequence; i--) {
+            TailChange change = segments[i].buckets[(int) keyHash & (BUCKET_COUNT - 1)];
+            for (; change != null && change.sequence > afterSequence; change = change.olderInBucket) {
+                if (change.keyHash == keyHash) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Returns the applied changes of a row after {@code afterSequence}, newest first. Only the event loop may call it. */
     List<TailChange> listAppliedChanges(RowKey key, long afterSequence) {
         List<TailChange> changes = listChanges(key.bytes(), key.hash(), afterSequence, Long.MAX_VALUE, _ -> false);

@@ -97,7 +97,7 @@ final class WriteBack {
         while (tail.getAppliedBytes() >= batchBytes || (tail.getAppliedBytes() > 0 && usage.isAbove(0.25))) {
             List<TailWrite> batch = collectBatch();
             try {
-                finishBatch(batch, writeBatch(handle.getStore(), batch));
+                finishBatch(batch, writeBatch(handle.getStore(), batch, false));
             } catch (StoreDamageException e) {
                 handle.reportDamage(e.getReason());
             }
@@ -132,7 +132,8 @@ final class WriteBack {
         }
         isWriting = true;
         tail.getIndex().sealSegment();
-        handle.runTask(WorkerLane.APPLY, store -> Optional.of(writeBatch(store, batch)), snapshot -> {
+        boolean isUrgent = tail.getAppliedBytes() >= 2 * batchBytes;
+        handle.runTask(WorkerLane.APPLY, store -> Optional.of(writeBatch(store, batch, isUrgent)), snapshot -> {
             isWriting = false;
             snapshot.ifPresent(rows -> finishBatch(batch, rows));
             continueWriting();
@@ -164,10 +165,14 @@ final class WriteBack {
         return batch;
     }
 
-    private static StoreSnapshot writeBatch(ShardStore store, List<TailWrite> batch) {
+    private static StoreSnapshot writeBatch(ShardStore store, List<TailWrite> batch, boolean isUrgent) {
         List<RowChange> changes = new ArrayList<>();
         batch.forEach(write -> changes.addAll(write.storeChanges));
-        store.applyBatch(changes, batch.getLast().sequence);
+        if (isUrgent) {
+            store.applyUrgentBatch(changes, batch.getLast().sequence);
+        } else {
+            store.applyBatch(changes, batch.getLast().sequence);
+        }
         return store.openSnapshot();
     }
 
