@@ -13,7 +13,6 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** Writes without a router. They are executed, so that their code is compiled and their rows are cached, but never logged. */
@@ -63,7 +62,8 @@ final class WarmUpCalls {
                 });
             }
         }
-        byte[] requestId = RequestIds.generateUuidV7(timeMillis, new SplittableRandom(write.sequence()));
+        // Request IDs need only be distinct. The generator discards the low bits.
+        byte[] requestId = RequestIds.generateUuidV7(timeMillis, () -> write.sequence() << Byte.SIZE);
         return keys.isEmpty()
                 ? createWrites(write.shardId()).getFirst()
                 : createCall(write.shardId(), requestId, arguments.toArray(byte[][]::new));
