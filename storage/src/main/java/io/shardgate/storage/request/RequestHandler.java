@@ -8,6 +8,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -24,7 +25,9 @@ import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -69,6 +72,9 @@ public final class RequestHandler {
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
     private final UnloggedPlainWrites plainWrites = new UnloggedPlainWrites();
+
+    /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
+    private final Map<Integer, Long> announcedFloorsByShardId = new HashMap<>();
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -161,7 +167,10 @@ public final class RequestHandler {
     }
 
     public void handlePing(Peer sender, Ping ping) {
-
+        ReadFloor floor = ping.floor();
+        if (floor != null && floor.clusterId() == data.member().getClusterId()) {
+            announcedFloorsByShardId.merge(floor.shardId(), floor.sequence(), Math::max);
+        }
         if (ping.abandonedCallId() != 0) {
             plainWrites.recordAbandonment(sender, ping.abandonedCallId());
         }
@@ -424,6 +433,8 @@ public final class RequestHandler {
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         Role role = roles.getRole();
+        call.floorSequence =
+                Math.max(request.floorSequence(), announcedFloorsByShardId.getOrDefault(request.shardId(), 0L));
         if (isMovedAway(shard, request)) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (!roles.isReadable()) {
@@ -434,7 +445,7 @@ public final class RequestHandler {
                 && shard != null
                 && shard.getPhase().hasStore()
                 && hasReachedToken(shard, request)
-                && shard.getReplica().getCommittedSequence() >= request.floorSequence()) {
+                && shard.getReplica().getCommittedSequence() >= call.floorSequence) {
             executeRead(call, shard);
         } else if (!hasReachablePrimary()) {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
