@@ -16,11 +16,15 @@ public final class DirectEnumField<E extends Enum<E>> {
     }
 
     public void writeConstant(ByteBuf output, int tag, E constant) {
-        DirectFields.writeKeyAndVarint(output, DirectFields.createKey(tag, WIRETYPE_VARINT), codec.getTag(constant).value());
+        DirectFields.writeKeyAndVarint(
+                output,
+                DirectFields.createKey(tag, WIRETYPE_VARINT),
+                codec.getTag(constant).value());
     }
 
     /** Returns null if the field is not the next one, or if its constant is unknown. */
     public @Nullable E readConstant(ByteBuf input, int tag) {
-        return type.cast(codec.findConstant((int) DirectFields.readKeyAndVarint(input, DirectFields.createKey(tag, WIRETYPE_VARINT), 0)));
+        return type.cast(codec.findConstant(
+                (int) DirectFields.readKeyAndVarint(input, DirectFields.createKey(tag, WIRETYPE_VARINT), 0)));
     }
 }

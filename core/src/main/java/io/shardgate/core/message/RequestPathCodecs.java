@@ -25,9 +25,9 @@ import static io.shardgate.core.codec.DirectFields.writeStart;
 import io.netty.buffer.ByteBuf;
 import io.shardgate.core.codec.DirectEnumField;
 import io.shardgate.core.message.DataMessage.DataRefusal;
-import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
@@ -63,7 +63,8 @@ final class RequestPathCodecs {
         switch (message) {
             case DataRequest request -> writeRequest(output, request);
             case DataReply reply -> writeReply(output, reply);
-            case DataRefusal refusal when refusal.shardRoute() == null && refusal.groupRoute() == null -> writeRefusal(output, refusal);
+            case DataRefusal refusal
+            when refusal.shardRoute() == null && refusal.groupRoute() == null -> writeRefusal(output, refusal);
             case Append append -> writeAppend(output, append);
             case Ack ack -> writeAck(output, ack);
             case ReadIndexRequest request -> writeReadIndexRequest(output, request);

@@ -10,10 +10,10 @@ import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.message.DataMessage.DataRefusal;
-import io.shardgate.core.message.DataMessage.RefusalReason;
-import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
@@ -37,7 +37,8 @@ class RequestPathCodecsTest {
     static List<Class<?>> listDirectTypes() {
         return List.of(
                 DataRequest.class,
-                DataReply.class, DataRefusal.class,
+                DataReply.class,
+                DataRefusal.class,
                 Append.class,
                 Ack.class,
                 ReadIndexRequest.class,
@@ -121,7 +122,13 @@ class RequestPathCodecsTest {
             case "byte[]" -> createBytes();
             case "byte[][]" ->
                 Stream.generate(this::createBytes).limit(random.nextInt(4)).toArray(byte[][]::new);
-            case "DataRefusal" -> new DataRefusal(number, RefusalReason.values()[random.nextInt(RefusalReason.values().length)], null, null, (RoutingHints) createRecord(RoutingHints.class));
+            case "DataRefusal" ->
+                new DataRefusal(
+                        number,
+                        RefusalReason.values()[random.nextInt(RefusalReason.values().length)],
+                        null,
+                        null,
+                        (RoutingHints) createRecord(RoutingHints.class));
             default -> createRecord(valueClass);
         };
     }

@@ -107,7 +107,8 @@ final class StoreWriter {
     }
 
     /** Coalesces and folds the rows, compresses or splits their values, trims the ranges and appends the sequence. */
-    private List<RowChange> prepareChanges(List<RowChange> changes, long sequence, boolean isUrgent) throws RocksDBException {
+    private List<RowChange> prepareChanges(List<RowChange> changes, long sequence, boolean isUrgent)
+            throws RocksDBException {
         List<RowChange> prepared = new ArrayList<>();
         for (RowKey key : loader.takeOversizedKeys()) {
             byte[] row = loadRow(key.bytes());

@@ -217,7 +217,8 @@ public final class RequestHandler {
                 && !writeContext.workers().isBusy(SizeClass.ORDINARY)) {
             warmUpWriteCount++;
             StorageRequest call = WarmUpCalls.createSimilarWrite(
-                    ShardWrite.decodePayload(importedWrite), context.clock().getReading().timeMillis());
+                    ShardWrite.decodePayload(importedWrite),
+                    context.clock().getReading().timeMillis());
             serving.writes().executeWithoutLogging(call, shard.getReplica());
         }
     }

@@ -102,7 +102,9 @@ final class Responder {
 
     /** Encoding the routes costs more than a cached read, so shedding load with them would add to the overload. */
     private boolean needsRoutes(StorageRequest call, RefusalReason reason, @Nullable ShardState shard) {
-        boolean isLoadRefusal = reason == RefusalReason.OVERLOADED || reason == RefusalReason.EXPIRED || reason == RefusalReason.DISK_BUSY;
+        boolean isLoadRefusal = reason == RefusalReason.OVERLOADED
+                || reason == RefusalReason.EXPIRED
+                || reason == RefusalReason.DISK_BUSY;
         return !isLoadRefusal
                 || shard == null
                 || shard.getRoute().generation() != call.request.generation()

@@ -3,13 +3,13 @@ package io.shardgate.storage.request;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.commands.keyspace.RowKeys;
-import io.shardgate.protocol.RequestIds;
-import io.shardgate.core.row.RowChange;
-import io.shardgate.core.row.RowTables;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +21,8 @@ final class WarmUpCalls {
     private static final int CALL_COUNT = 8;
 
     private static final int MAX_KEY_COUNT = 2;
-    private static final List<String> STEP_TEMPLATES = List.of(
-            "5 REQUIRE key field GE 0 4 HINCRBY key field 1", "4 HSET key field 1", "3 HDEL key field");
+    private static final List<String> STEP_TEMPLATES =
+            List.of("5 REQUIRE key field GE 0 4 HINCRBY key field 1", "4 HSET key field 1", "3 HDEL key field");
 
     private static final Peer NO_ROUTER = new Peer() {
         @Override
@@ -55,11 +55,12 @@ final class WarmUpCalls {
                 .toList();
         for (byte[] key : keys) {
             for (String word : template.split(" ", -1)) {
-                arguments.add(switch (word) {
-                    case "key" -> key;
-                    case "field" -> Long.toString(write.sequence()).getBytes(US_ASCII);
-                    default -> word.getBytes(US_ASCII);
-                });
+                arguments.add(
+                        switch (word) {
+                            case "key" -> key;
+                            case "field" -> Long.toString(write.sequence()).getBytes(US_ASCII);
+                            default -> word.getBytes(US_ASCII);
+                        });
             }
         }
         // Request IDs need only be distinct. The generator discards the low bits.

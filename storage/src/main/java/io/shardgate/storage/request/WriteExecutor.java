@@ -88,7 +88,8 @@ final class WriteExecutor {
                 context.workers(),
                 new WriteLocks(context.responder()),
                 finished -> {
-                    SpeculativeResult result = requireNonNull(finished.operation).getResult();
+                    SpeculativeResult result =
+                            requireNonNull(finished.operation).getResult();
                     boolean _ = result != null && result.isValidIn(replica);
                 });
         TimeBounds time = clock.computeBounds(call);

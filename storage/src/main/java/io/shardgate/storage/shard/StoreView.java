@@ -137,7 +137,8 @@ public final class StoreView implements RecordReader {
         } else if (sequence == current.getAppendedSequence()) {
             return true;
         } else if (isOrdinary && readSet.hasOnlySingleRows()) {
-            // A detector visits every later write, so each command would cost the event loop more as the disk slows down.
+            // A detector visits every later write, so each command would cost the event loop more as the disk slows
+            // down.
             return !readSet.isChangedIn(replica.getRows().tail().getIndex(), sequence);
         }
         return !detectConflicts().hasConflict();
