@@ -32,12 +32,16 @@ class CacheWarmingTest {
         for (int index = 0; index < 3; index++) {
             scenario.runCommand("HINCRBY", "key7", "gold", "1");
         }
+        // The third use is the first that may load a key.
+        scenario.runCommand("HINCRBY", "key9", "gold", "1");
+        scenario.runCommand("HINCRBY", "key9", "gold", "1");
         delay.endFault();
         assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
         scenario.runForMillis(500);
 
         assertThat(countWorkerReads("key7", "4")).isZero();
         assertThat(countWorkerReads("key8", "1")).isOne();
+        assertThat(countWorkerReads("key9", "3")).isOne();
     }
 
     private long countWorkerReads(String key, String expectedGold) {

@@ -125,7 +125,7 @@ class RequestPathCodecsTest {
             case "DataRefusal" ->
                 new DataRefusal(
                         number,
-                        RefusalReason.values()[random.nextInt(RefusalReason.values().length)],
+                        List.of(RefusalReason.values()).get(random.nextInt(RefusalReason.values().length)),
                         null,
                         null,
                         (RoutingHints) createRecord(RoutingHints.class));

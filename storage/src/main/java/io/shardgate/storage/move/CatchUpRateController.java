@@ -1,5 +1,7 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.storage.runtime.NodeContext;
+
 /**
  * Limits the rate of a move's change stream by the commit latency of both groups. The time budget of {@link ImportPacer} protects
  * only the event loops, whereas an import also takes the disks, and the cores of worker and compaction threads.
@@ -16,16 +18,36 @@ final class CatchUpRateController {
     /** Commits that a catch-up has slowed beyond this show that the hardware cannot carry both it and the load. */
     private static final long OVERLOAD_LATENCY_NANOS = 10_000_000;
 
+    /** Above this write rate, the minimum rate is too far from converging to be worth its share of an overloaded disk. */
+    private static final long MIN_PAUSING_WRITE_BYTES_PER_SECOND = 2 * MIN_BYTES_PER_SECOND;
+
+    /** Keeps the target committing, so that its reported latency stays recent. */
+    static final long PAUSED_BYTES_PER_SECOND = 512 << 10;
+
+    private static final long MAX_PAUSED_OVERLOAD_TICK_COUNT = 2 * NodeContext.SECOND / MoveContext.TICK_INTERVAL_NANOS;
+
     private static final double STEP_FACTOR = 1.5;
 
     private final long maxSourceMedianNanos;
     private final long maxTargetMedianNanos;
     private double bytesPerSecond = MIN_BYTES_PER_SECOND;
+    private boolean mayPause;
+    private int pausedOverloadTickCount;
 
     /** The parameters are the groups' median commit latencies before the catch-up. */
     CatchUpRateController(long sourceMedianNanos, long targetMedianNanos) {
         this.maxSourceMedianNanos = 2 * sourceMedianNanos + LATENCY_MARGIN_NANOS;
         this.maxTargetMedianNanos = 2 * targetMedianNanos + LATENCY_MARGIN_NANOS;
+    }
+
+    /** Applies to a move that may as well stay undone. */
+    void allowPauses() {
+        mayPause = true;
+    }
+
+    /** Returns whether the source has stayed overloaded during a pause. Only an abort ends the move's other cost, the growth of its log. */
+    boolean isPauseIneffective() {
+        return pausedOverloadTickCount >= MAX_PAUSED_OVERLOAD_TICK_COUNT;
     }
 
     long getBytesPerSecond() {
@@ -36,11 +58,14 @@ final class CatchUpRateController {
     void updateRate(
             long sourceMedianNanos, long targetMedianNanos, double writeBytesPerSecond, boolean isSourceStoreBehind) {
         boolean isCongested = sourceMedianNanos > maxSourceMedianNanos || targetMedianNanos > maxTargetMedianNanos;
+        boolean isSourceOverloaded = sourceMedianNanos > Math.max(maxSourceMedianNanos, OVERLOAD_LATENCY_NANOS);
         // The commits of the target include the wait behind the import's own batches.
         boolean isOverloaded = isSourceStoreBehind
-                || sourceMedianNanos > Math.max(maxSourceMedianNanos, OVERLOAD_LATENCY_NANOS)
+                || isSourceOverloaded
                 || targetMedianNanos > 2 * Math.max(maxTargetMedianNanos, OVERLOAD_LATENCY_NANOS);
-        bytesPerSecond = Math.max(
+        boolean isPaused = mayPause && isOverloaded && writeBytesPerSecond > MIN_PAUSING_WRITE_BYTES_PER_SECOND;
+        pausedOverloadTickCount = Math.max(0, pausedOverloadTickCount + (isPaused && isSourceOverloaded ? 1 : -1));
+        bytesPerSecond = isPaused ? PAUSED_BYTES_PER_SECOND : Math.max(
                 Math.min(
                         isCongested ? bytesPerSecond / STEP_FACTOR : bytesPerSecond * STEP_FACTOR,
                         MAX_BYTES_PER_SECOND),

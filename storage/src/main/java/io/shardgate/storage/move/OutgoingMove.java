@@ -99,7 +99,7 @@ final class OutgoingMove {
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
-        boolean isOptional = !plan.isMandatory() && plan.catchUpBytesPerSecond() == 0;
+        boolean isOptional = isOptional();
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional);
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
         this.backlog = new BacklogEstimator(countCommittedWrites(), shard.getCommittedBytes());
@@ -216,6 +216,9 @@ final class OutgoingMove {
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             closeStream();
             catchUpRate = new CatchUpRateController(initialMedianCommitNanos, newStatus.medianCommitLatencyNanos());
+            if (isOptional()) {
+                catchUpRate.allowPauses();
+            }
             long fromIndex =
                     stream == null ? shard.getPinIndex() : stream.findResumeIndex(newStatus.receivedSequence());
             stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
@@ -331,10 +334,10 @@ final class OutgoingMove {
         long nowNanos = context.getNanoTime();
         progress.recordCopiedBytes(nowNanos, newStatus.copiedBytes());
         progress.recordStatus(nowNanos, stream != null && !stream.isSaturated() && isTargetReady(newStatus));
-        if (newStatus.isPreloading() || (stream == null && importedSequence >= 0)) {
-            progress.recordProgress(nowNanos);
-        } else if (stream != null && stream.isSaturated()) {
+        if (stream != null && stream.isSaturated()) {
             progress.recordBacklog(nowNanos, estimateBacklogBytes(), convergence.isBacklogShrinking());
+        } else if (newStatus.isPreloading() || (stream == null && importedSequence >= 0)) {
+            progress.recordProgress(nowNanos);
         }
         if (newStatus.blockingReason().isEmpty()) {
             targetUnblockedNanos = context.getNanoTime();
@@ -362,6 +365,9 @@ final class OutgoingMove {
             return "a scrub has outvoted a store from which the target may have copied the shard";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
+        } else if (catchUpRate != null && catchUpRate.isPauseIneffective()) {
+            return "the source cannot carry both the move and the shard's writes of " + convergence.getWriteBytesPerSecond()
+                    + " bytes/s: its commits stayed slow while the catch-up was paused";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
@@ -407,6 +413,10 @@ final class OutgoingMove {
                 convergence.getThrottleBytesPerSecond(),
                 List.copyOf(freezeDurations),
                 reason);
+    }
+
+    private boolean isOptional() {
+        return !plan.isMandatory() && plan.catchUpBytesPerSecond() == 0;
     }
 
     private boolean isUndecided() {

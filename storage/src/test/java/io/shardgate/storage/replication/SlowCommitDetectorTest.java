@@ -40,6 +40,22 @@ class SlowCommitDetectorTest {
     }
 
     @Test
+    void earlierBulkLoadDoesNotRaiseTheBaseline() {
+        while (nowNanos < 45 * SECOND) {
+            recordCommit(nowNanos < 40 * SECOND ? 50 * MILLISECOND : MILLISECOND);
+        }
+
+        rateSettlesBelowThePointAtWhichCommitsBecomeSlow();
+    }
+
+    @Test
+    void rateStaysAtItsMinimumWhileTheStoresAreBehind() {
+        detector.setStoresBehind(true);
+
+        assertThat(measureMeanRate(_ -> MILLISECOND)).isLessThan(CopyRateController.MIN_BYTES_PER_SECOND * 11 / 10);
+    }
+
+    @Test
     void countsASlowIntervalOnlySoonAfterAnother() {
         detector.pollSlowIntervalCount(nowNanos);
 
