@@ -2,14 +2,15 @@ package io.shardgate.simulator;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.shardgate.simulator.cluster.ClusterSettings;
-import io.shardgate.simulator.cluster.StorageLimits;
-import org.junit.jupiter.api.Test;
-import io.shardgate.simulator.cluster.RouterConnection;
-import io.shardgate.simulator.runtime.Envelope;
-import java.util.List;
+
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.runtime.Envelope;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A group whose disks are slow takes 24 MB/s of writes. */
 class SlowDiskLoadTest {

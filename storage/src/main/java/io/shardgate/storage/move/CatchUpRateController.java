@@ -65,10 +65,14 @@ final class CatchUpRateController {
                 || targetMedianNanos > 2 * Math.max(maxTargetMedianNanos, OVERLOAD_LATENCY_NANOS);
         boolean isPaused = mayPause && isOverloaded && writeBytesPerSecond > MIN_PAUSING_WRITE_BYTES_PER_SECOND;
         pausedOverloadTickCount = Math.max(0, pausedOverloadTickCount + (isPaused && isSourceOverloaded ? 1 : -1));
-        bytesPerSecond = isPaused ? PAUSED_BYTES_PER_SECOND : Math.max(
-                Math.min(
-                        isCongested ? bytesPerSecond / STEP_FACTOR : bytesPerSecond * STEP_FACTOR,
-                        MAX_BYTES_PER_SECOND),
-                Math.max(MIN_BYTES_PER_SECOND, isOverloaded ? 0 : MIN_WRITE_RATE_MULTIPLE * writeBytesPerSecond));
+        bytesPerSecond = isPaused
+                ? PAUSED_BYTES_PER_SECOND
+                : Math.max(
+                        Math.min(
+                                isCongested ? bytesPerSecond / STEP_FACTOR : bytesPerSecond * STEP_FACTOR,
+                                MAX_BYTES_PER_SECOND),
+                        Math.max(
+                                MIN_BYTES_PER_SECOND,
+                                isOverloaded ? 0 : MIN_WRITE_RATE_MULTIPLE * writeBytesPerSecond));
     }
 }

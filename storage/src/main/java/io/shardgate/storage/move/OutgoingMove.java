@@ -366,7 +366,8 @@ final class OutgoingMove {
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
         } else if (catchUpRate != null && catchUpRate.isPauseIneffective()) {
-            return "the source cannot carry both the move and the shard's writes of " + convergence.getWriteBytesPerSecond()
+            return "the source cannot carry both the move and the shard's writes of "
+                    + convergence.getWriteBytesPerSecond()
                     + " bytes/s: its commits stayed slow while the catch-up was paused";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();

@@ -39,7 +39,8 @@ class CatchUpRateControllerTest {
 
     @ParameterizedTest
     @CsvSource({"11, 10, false, true", "1, 42, false, false", "1, 10, true, false"})
-    void overloadPausesTheCatchUpOfLargeWrites(long sourceMillis, long targetMillis, boolean isStoreBehind, boolean isAbortExpected) {
+    void overloadPausesTheCatchUpOfLargeWrites(
+            long sourceMillis, long targetMillis, boolean isStoreBehind, boolean isAbortExpected) {
         controller.allowPauses();
         for (int tick = 0; tick < 80; tick++) {
             assertThat(controller.isPauseIneffective()).isFalse();
