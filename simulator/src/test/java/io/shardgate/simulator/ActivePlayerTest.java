@@ -152,7 +152,9 @@ class ActivePlayerTest {
 
     @Test
     void singleWritesToEveryPlayerNeitherPreloadThemNorEvictAnIdleActiveOne() {
+        depositGold(14);
         activatePlayer();
+        scenario.runForMillis(100);
         long preloadCount = countPreloads();
 
         for (int player = 1; player < PLAYER_COUNT; player++) {
@@ -198,13 +200,16 @@ class ActivePlayerTest {
         assertThat(sendWrite(requestId, increment).getText()).isEqualTo("1001");
     }
 
-    /** Uses player 0 repeatedly, and then misses one of its pages. */
+    /** Uses player 0 three times, which is the minimum for a preload. The last use misses one of its pages. */
     private void activatePlayer() {
-        for (int index = 0; index < 16; index++) {
+        depositGold(2);
+        buyItem(0, 0);
+    }
+
+    private void depositGold(int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
             sendWrite("HINCRBY {a0}:profile gold 1");
         }
-        buyItem(0, 0);
-        scenario.runForMillis(100);
     }
 
     private void assertNoWorkerIsNeeded(int player) {

@@ -45,7 +45,7 @@ class SlowCommitDetectorTest {
             recordCommit(nowNanos < 40 * SECOND ? 50 * MILLISECOND : MILLISECOND);
         }
 
-        rateSettlesBelowThePointAtWhichCommitsBecomeSlow();
+        assertThat(measureMeanRate(rate -> rate > 100_000_000 ? 10 * MILLISECOND : MILLISECOND)).isLessThan(100_000_000L);
     }
 
     @Test
