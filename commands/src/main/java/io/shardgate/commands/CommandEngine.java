@@ -10,6 +10,7 @@ import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.keyspace.FormerLayout;
 import io.shardgate.commands.keyspace.KeyEntry;
+import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.commands.keyspace.RowBuffer;
@@ -27,6 +28,7 @@ import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import java.util.Arrays;
@@ -67,6 +69,12 @@ public final class CommandEngine {
 
     /** The read also returns expired keys, so the caller must check {@link ReadResult#deadlines}. */
     public ReadResult executeRead(RecordReader reader, byte[][] arguments, ExecutionContext context) {
+        return executeRead(reader, arguments, context, Long.MAX_VALUE);
+    }
+
+    /** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
+    public ReadResult executeRead(
+            RecordReader reader, byte[][] arguments, ExecutionContext context, long requiredSequence) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
@@ -79,12 +87,19 @@ public final class CommandEngine {
         }
         Keyspace keyspace = createKeyspace(rows, context);
         CommandExecution execution = new CommandExecution(keyspace);
-        byte[] reply = execution.executeCommand(command);
-        return new ReadResult(
-                reply,
-                execution.getObservedSequence(),
-                execution.getScannedKeyCount(),
-                keyspace.getObservedDeadlines());
+        keyspace.ignoreLocksAfter(requiredSequence);
+        try {
+            byte[] reply = execution.executeCommand(command);
+            return new ReadResult(
+                    reply,
+                    execution.getObservedSequence(),
+                    execution.getScannedKeyCount(),
+                    keyspace.getObservedDeadlines(),
+                    null,
+                    keyspace.hasIgnoredLock());
+        } catch (KeyLockedException conflict) {
+            return new ReadResult(RespValues.NULL, 0, 0, null, conflict.getLock(), false);
+        }
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
@@ -106,7 +121,7 @@ public final class CommandEngine {
         if (request.findIncompleteValue() == null) {
             Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), createContext(request, time));
             WriteResult result = executeInKeyspace(keyspace, request, time);
-            if (request.chunkedValues.isEmpty()) {
+            if (request.chunkedValues.isEmpty() && !request.isResolution()) {
                 request.chunkedValues = keyspace.listChunkableValues(result.changes());
             }
             if (request.findIncompleteValue() == null) {
@@ -133,6 +148,7 @@ public final class CommandEngine {
     /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
         Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
+        keyspace.ignoreLocksAfter(0);
         KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
         if (entry.isHash()) {
             new StoredHash(keyspace, entry).prefetchPages();
@@ -174,7 +190,9 @@ public final class CommandEngine {
         CommandExecution execution = new CommandExecution(keyspace);
         try {
             DataCommand command = request.getCommand();
-            if (command.type() == CommandType.CANCELREQUEST) {
+            if (CommitCommands.isCommitCommand(command.type())) {
+                return new CommitExecution(admission, keyspace, request, time).executeCommand();
+            } else if (command.type() == CommandType.CANCELREQUEST) {
                 reply = cancelRequest(rows, request, time);
             } else if (command.type() == CommandType.SHARDEXPIRE) {
                 reply = execution.executeCommand(command);
@@ -188,6 +206,8 @@ public final class CommandEngine {
                         : execution.executeCommand(command);
                 lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
             }
+        } catch (KeyLockedException conflict) {
+            return WriteResult.createBlocked(conflict.getLock());
         } catch (CommandException refusal) {
             reply = RespWriter.encodeError(refusal.getMessage());
         }
@@ -234,7 +254,7 @@ public final class CommandEngine {
         return RespWriter.encodeError(InternalCommands.UNBATCH_ERROR);
     }
 
-    private static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
+    static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
         // A stored refusal may have replaced the record of this command, which REQIDREUSED would report as not applied.
         if (!original.hasDigest(request.getDigest())
                 && original.hasResult()

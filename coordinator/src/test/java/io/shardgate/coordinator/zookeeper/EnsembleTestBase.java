@@ -37,12 +37,23 @@ abstract class EnsembleTestBase {
     @AfterEach
     void stopAll() {
         running.parallelStream().forEach(TestCandidate::close);
+        Ports.releaseRange(basePort);
     }
 
     List<TestCandidate> startEnsemble(String secret, TlsKeys tls) {
         return IntStream.range(0, 3)
                 .mapToObj(index -> startMember(index, 3, secret, tls))
                 .toList();
+    }
+
+    String startExternalEnsemble() throws Exception {
+        TestCandidate host = startMember(0, 1, null, null);
+        awaitElected(1);
+        try (CuratorFramework client = ZooKeeperClients.createClient(host.settings)) {
+            client.start();
+            client.create().forPath("/tenant");
+        }
+        return HOST + ":" + (basePort + 2) + "/tenant";
     }
 
     /** Starts a member with an empty data directory. */

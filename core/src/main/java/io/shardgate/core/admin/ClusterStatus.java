@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param subscribedRouterCount the subscriptions to the map: one for each event loop of each router
  * @param moves the running moves and the most recent ended ones
  * @param termChanges the most recent ones of each group since the election of the coordinator, the oldest first
+ * @param unresolvedTransactions the oldest first
  * @param problems what needs an operator's attention, one text for each
  */
 public record ClusterStatus(
@@ -35,7 +36,8 @@ public record ClusterStatus(
         @Tag(30) int formatLevel,
         @Tag(60) PlacementStatus placement,
         @Tag(80) List<TermChange> termChanges,
-        @Tag(130) List<PoolStatus> pools) {
+        @Tag(130) List<PoolStatus> pools,
+        @Tag(190) List<TransactionStatus> unresolvedTransactions) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *

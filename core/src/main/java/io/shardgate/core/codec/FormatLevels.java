@@ -33,6 +33,8 @@ public final class FormatLevels {
 
     /** The first level at which every term that may replace entries skips their sequences. */
     public static final int UNIQUE_SEQUENCES = 4;
+    /** The first level with key locks, intents and decisions. */
+    public static final int TRANSACTIONS = 4;
 
     private FormatLevels() {}
 

@@ -171,6 +171,7 @@ final class RequestPathCodecs {
         writeLong(output, 3, reply.sequence());
         writeBoolean(output, 4, reply.isDuplicate());
         writeHints(output, reply.hints());
+        writeLong(output, 6, reply.transactionSequence());
         writeEnd(output, DATA_REPLY);
     }
 
@@ -200,7 +201,7 @@ final class RequestPathCodecs {
         long sequence = readLong(input, 3);
         boolean isDuplicate = readBoolean(input, 4);
         RoutingHints hints = readHints(input);
-        return hints == null ? null : new DataReply(callId, reply, sequence, isDuplicate, hints);
+        return hints == null ? null : new DataReply(callId, reply, sequence, isDuplicate, hints, readLong(input, 6));
     }
 
     private static @Nullable DataRefusal readRefusal(ByteBuf input) {

@@ -8,6 +8,9 @@ import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Envelope;
@@ -121,6 +124,14 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
                 && (new String(reply, ISO_8859_1).startsWith("-REQID") || RequestIds.findTimeRefusal(reply) != null);
     }
 
+    /** Of the commands of two-phase commit, only a decision uses its request ID. The others are idempotent by their attempt ID. */
+    private static boolean usesRequestId(DataRequest request, DataReply reply) {
+        CommandType type = CommandTable.findType(request.arguments()[0]);
+        return type == CommandType.TXNDECIDE
+                ? !CommitCommands.isRetryError(reply.reply())
+                : type == null || !CommitCommands.isCommitCommand(type);
+    }
+
     private static void checkRead(StorageHost host, Call call, DataReply reply) {
         DataRequest request = call.request();
         boolean isFresh = request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE;
@@ -138,7 +149,9 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     private static void checkWrite(
             StorageHost host, ShardHistory history, String requestId, DataRequest request, DataReply reply) {
-        Long firstSequence = history.sequencesByRequestId.putIfAbsent(requestId, reply.sequence());
+        Long firstSequence = usesRequestId(request, reply)
+                ? history.sequencesByRequestId.putIfAbsent(requestId, reply.sequence())
+                : null;
         if (firstSequence != null && firstSequence != reply.sequence()) {
             throw createViolation("AtMostOnceWrite", host + " had sequence=" + firstSequence + " and", request, reply);
         }

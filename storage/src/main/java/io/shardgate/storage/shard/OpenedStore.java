@@ -3,6 +3,7 @@ package io.shardgate.storage.shard;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.RequestIdFilter;
@@ -16,7 +17,8 @@ record OpenedStore(
         StoreSnapshot snapshot,
         RequestIdFilter requestIds,
         boolean hasFormat1Rows,
-        boolean hasDeadlines) {
+        boolean hasDeadlines,
+        List<RowChange> transactionRows) {
     /** Closes {@code store} if it is damaged. */
     static OpenedStore inspectStore(ShardStore store, StorageSettings settings, long timeMillis) {
         StoreSnapshot snapshot = null;
@@ -27,7 +29,8 @@ record OpenedStore(
                     snapshot,
                     new RequestIdFilter(snapshot, timeMillis, settings.tailBytes() / 4),
                     hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS),
-                    hasRows(snapshot, RowTables.DEADLINES));
+                    hasRows(snapshot, RowTables.DEADLINES),
+                    listRows(snapshot, RowTables.TRANSACTIONS));
         } catch (StoreDamageException e) {
             if (snapshot != null) {
                 snapshot.closeSnapshot();
@@ -41,5 +44,14 @@ record OpenedStore(
         List<byte[]> keys = new ArrayList<>();
         rows.scanRows(RowTables.createStartKey(table), RowTables.createEndKey(table), (key, _) -> !keys.add(key));
         return !keys.isEmpty();
+    }
+
+    private static List<RowChange> listRows(RowReader rows, byte table) {
+        List<RowChange> changes = new ArrayList<>();
+        rows.scanRows(
+                RowTables.createStartKey(table),
+                RowTables.createEndKey(table),
+                (key, row) -> changes.add(RowChange.createChange(key, row)));
+        return changes;
     }
 }
