@@ -18,7 +18,7 @@ class SlowDiskLoadTest {
 
     @Test
     void batchesGrowWithTheDurationOfASync() {
-        delayTasks(20);
+        delayTasks(40);
         HotShardLoad load = new HotShardLoad(scenario, 0, 100);
 
         sendLargeWrites();
