@@ -6,6 +6,7 @@ import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import java.util.HashMap;
 import java.util.List;
@@ -79,14 +80,18 @@ public final class NodeRegistry {
         }
     }
 
-    public void acknowledgeHeartbeat(Node node, boolean needsShardReports, @Nullable List<Integer> contestedShardIds) {
+    public void acknowledgeHeartbeat(
+            Node node,
+            boolean needsShardReports,
+            @Nullable List<Integer> contestedShardIds,
+            @Nullable LogPosition shardBase) {
         boolean hasNewVerdict = node.isLagging() != node.getHeartbeat().isLagging();
         if (needsShardReports
                 || hasNewVerdict
                 || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
             node.acknowledgedAtMillis = context.getMillis();
             node.sendMessage(new HeartbeatAck(
-                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds));
+                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds, shardBase));
         }
     }
 

@@ -31,6 +31,9 @@ public final class ShardState {
     /** The size of the writes that have committed since this object was created. It is neither logged nor saved. */
     long committedBytes;
 
+    /** No later entry has changed the route, the phase, the moves or the lost ranges. It is neither logged nor saved. */
+    long changeIndex;
+
     /** The clock sequence of the group's last restart or failover, until the shard has skipped to it; otherwise 0. */
     long restartSequence;
 
@@ -115,6 +118,10 @@ public final class ShardState {
 
     public ShardPhase getPhase() {
         return phase;
+    }
+
+    public long getChangeIndex() {
+        return changeIndex;
     }
 
     public long getHighestMoveId() {
