@@ -45,7 +45,8 @@ class SlowCommitDetectorTest {
             recordCommit(nowNanos < 40 * SECOND ? 50 * MILLISECOND : MILLISECOND);
         }
 
-        assertThat(measureMeanRate(rate -> rate > 100_000_000 ? 10 * MILLISECOND : MILLISECOND)).isLessThan(100_000_000L);
+        assertThat(measureMeanRate(rate -> rate > 100_000_000 ? 10 * MILLISECOND : MILLISECOND))
+                .isLessThan(100_000_000L);
     }
 
     @Test
