@@ -33,7 +33,10 @@ final class ClusterIdentity {
     /** Returns {@link #UNKNOWN_SHARD_ID} unless the command is in one known pool. The router then names its pool or refuses it. */
     int findShardId(DataCommand command) {
         try {
-            return pools.getShardId(pools.getPoolOfCommand(command), command.slot());
+            // The entry of a transaction is that of its first key.
+            DataCommand first =
+                    command.steps().isEmpty() ? command : command.steps().get(0);
+            return pools.getShardId(pools.getPoolOfCommand(first), first.slot());
         } catch (UnknownPoolException | CommandException e) {
             return UNKNOWN_SHARD_ID;
         }

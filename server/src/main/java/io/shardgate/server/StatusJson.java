@@ -9,6 +9,7 @@ import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.ClusterStatus.TermChange;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.ProcessStatus;
+import io.shardgate.core.admin.TransactionStatus;
 import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.RebuildProgress;
 import java.time.Instant;
@@ -54,6 +55,10 @@ public final class StatusJson {
                         .toList());
         json.putArray("termChanges")
                 .addAll(status.termChanges().stream().map(StatusJson::toJson).toList());
+        json.putArray("unresolvedTransactions")
+                .addAll(status.unresolvedTransactions().stream()
+                        .map(StatusJson::toJson)
+                        .toList());
         json.setAll(toJson(status.moves()));
         status.placement().spareIds().forEach(json.putArray("spares")::add);
         ObjectNode placement = json.putObject("placement")
@@ -217,5 +222,17 @@ public final class StatusJson {
                 .put("shardCount", pool.shardCount())
                 .put("region", pool.region())
                 .put("misplacedShardCount", pool.misplacedShardCount());
+    }
+
+    private static ObjectNode toJson(TransactionStatus transaction) {
+        ObjectNode json = JsonMapper.shared()
+                .createObjectNode()
+                .put("attemptId", transaction.attemptId())
+                .put("shard", transaction.shardId())
+                .put("ageMillis", transaction.ageMillis())
+                .put("state", transaction.isCommitted() ? "committed" : "locked")
+                .put("homeKey", transaction.homeKey());
+        transaction.participantKeys().forEach(json.putArray("participantKeys")::add);
+        return json;
     }
 }

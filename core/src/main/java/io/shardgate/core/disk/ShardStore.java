@@ -12,11 +12,19 @@ import org.jspecify.annotations.Nullable;
  * {@link #findDamage} reports some. A damaged store can still be closed.
  */
 public interface ShardStore {
+    /** Half of the {@link #getCompactionBacklog} at which RocksDB delays writes, which would stall the stores of all shards. */
+    int HIGH_COMPACTION_BACKLOG = 4;
+
     /** Returns the sequence of the last applied batch. Does not block. */
     long getAppliedSequence();
 
     /** Applies {@code changes} in order and records {@code sequence}, atomically but not durably. */
     void applyBatch(List<RowChange> changes, long sequence);
+
+    /** Like {@link #applyBatch}, but omits most of the optional work that reads the disk, because further batches wait. */
+    default void applyUrgentBatch(List<RowChange> changes, long sequence) {
+        applyBatch(changes, sequence);
+    }
 
     /** Makes the batches applied before the call durable. */
     void flushStore();

@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ChunkedValue;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RestartSkips;
@@ -49,6 +53,9 @@ final class WriteExecutor {
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
     void executeWrite(StorageRequest call, ShardState shard) {
         RestartSkips.appendSkipIfDue(appender.primary(), shard);
+        if (refuseBeforeUpgrade(call, shard)) {
+            return;
+        }
         WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);
@@ -87,12 +94,18 @@ final class WriteExecutor {
                 context.metrics(),
                 context.workers(),
                 new WriteLocks(context.responder()),
-                _ -> {});
+                (_, _) -> {},
+                finished -> {
+                    SpeculativeResult result =
+                            requireNonNull(finished.operation).getResult();
+                    boolean _ = result != null && result.isValidIn(replica);
+                });
         TimeBounds time = clock.computeBounds(call);
         try {
             context.engine().executeWrite(replica.createAppendedReader(null), call.getWriteRequest(), time);
         } catch (CacheMissException miss) {
-            new WriteOperation(isolated, call).executeOnWorker(replica, time, miss);
+            call.operation = new WriteOperation(isolated, call);
+            call.operation.executeOnWorker(replica, time, miss);
         }
     }
 
@@ -134,6 +147,10 @@ final class WriteExecutor {
     /** {@code workerPayload} is the entry of a result from a worker thread, which may be of an earlier sequence. */
     private void finishWrite(
             StorageRequest call, ShardState shard, WriteResult executed, byte @Nullable [] workerPayload) {
+        if (executed.blockingLock() != null) {
+            context.blockedWriteHandler().accept(call, executed.blockingLock());
+            return;
+        }
         WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
         if (!result.changes().isEmpty()) {
             if (refuseWithoutSpace(call)) {
@@ -150,6 +167,7 @@ final class WriteExecutor {
             context.metrics().duplicateCounter().accept(1);
         }
         context.metrics().countTimeRefusal(result.reply());
+        call.transactionSequence = shard.getReplica().getTransactions().getLastSequence();
         // A reply without an entry of its own may depend on any uncommitted one.
         pendingReplies.addReply(data.log().getLastIndex(), call, result);
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
@@ -165,7 +183,25 @@ final class WriteExecutor {
                 || (level == SpaceLevel.LOW && !call.getWriteRequest().mayAddData())) {
             return false;
         }
+        if (call.getWriteRequest().isResolution()) {
+            // No new intent is accepted, so these writes are few. Without them, keys would stay locked even for reads.
+            return false;
+        }
         context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
         return true;
+    }
+
+    /** Returns whether {@code call} was refused. Once one group has prepared a transaction, the others are about to reach its level. */
+    private boolean refuseBeforeUpgrade(StorageRequest call, ShardState shard) {
+        CommandType type = data.state().getFormatLevel() < FormatLevels.TRANSACTIONS
+                ? call.getWriteRequest().findCommitType()
+                : null;
+        if (type == CommandType.TXNPREPARE) {
+            context.responder()
+                    .sendReply(call, RespWriter.encodeError(CommitCommands.UPGRADE_ERROR), shard.getSequence(), true);
+        } else if (type != null) {
+            context.responder().sendRefusal(call, RefusalReason.UNAVAILABLE);
+        }
+        return type != null;
     }
 }
