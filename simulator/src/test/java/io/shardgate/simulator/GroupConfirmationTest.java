@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.testing.ExpectedFailure;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
@@ -14,6 +13,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -75,7 +75,8 @@ class GroupConfirmationTest {
     void supersededProcessThatStillRunsDoesNotConfirmTheGroup() {
         Map<String, byte[]> oldMetadata = copyMetadata();
         List<Fault> partitions = List.of(isolateHost(syncFollower), isolateHost(asyncFollower));
-        StorageHost clone = scenario.startDuplicate(asyncFollower, asyncFollower.getImage().createCopy(), false);
+        StorageHost clone =
+                scenario.startDuplicate(asyncFollower, asyncFollower.getImage().createCopy(), false);
         scenario.submitDeposit();
 
         stopCoordinatorsAndRouters();
