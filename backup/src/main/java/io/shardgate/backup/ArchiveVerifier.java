@@ -67,7 +67,8 @@ public final class ArchiveVerifier {
         for (int index = 1; index < names.size() && problems.size() < MAX_PROBLEM_COUNT; index++) {
             PointName previous = names.get(index - 1);
             if (names.get(index).number() > previous.number() + 1) {
-                problems.add("the points between " + previous.formatName() + " and " + names.get(index).formatName() + " are missing");
+                problems.add("the points between " + previous.formatName() + " and "
+                        + names.get(index).formatName() + " are missing");
             }
         }
     }

@@ -12,7 +12,9 @@ public record LogRange(long firstIndex, long lastIndex) {
         List<Path> paths = DurableFiles.isPresent(directory) ? DurableFiles.listDirectory(directory) : List.of();
         LogIndex index = LogRecovery.inspectLog(
                 new SegmentIo(false),
-                paths.stream().filter(path -> path.toString().endsWith(SegmentPool.SEGMENT_SUFFIX)).toList());
+                paths.stream()
+                        .filter(path -> path.toString().endsWith(SegmentPool.SEGMENT_SUFFIX))
+                        .toList());
         return new LogRange(index.getFirstIndex(), index.getLastIndex());
     }
 }

@@ -73,16 +73,19 @@ public final class BackupCompleteness {
                 group.appointedTerm(), group.route() == null ? 0 : group.route().term());
         List<String> defects = new ArrayList<>();
         for (Member listed : group.membership().members()) {
-            BackupManifest.StorageCopy copy = manifest.findStorageCopy(listed.nodeId()).filter(found -> found.member().groupId() == group.groupId()).orElse(null);
+            BackupManifest.StorageCopy copy = manifest.findStorageCopy(listed.nodeId())
+                    .filter(found -> found.member().groupId() == group.groupId())
+                    .orElse(null);
             if (copy == null) {
                 defects.add(listed.nodeId() + " is missing");
-            } else if (copy.member().isBlank() || (listed.diskId() != 0 && listed.diskId() != copy.member().diskId())) {
+            } else if (copy.member().isBlank()
+                    || (listed.diskId() != 0 && listed.diskId() != copy.member().diskId())) {
                 defects.add(listed.nodeId() + " is blank or was replaced");
             } else if (copy.member().term() < lastTerm) {
                 defects.add(listed.nodeId() + " has term=" + copy.member().term() + " instead of " + lastTerm);
             } else if (!copy.defects().isEmpty()) {
- defects.add(listed.nodeId() + " " + copy.defects().getFirst());
-}
+                defects.add(listed.nodeId() + " " + copy.defects().getFirst());
+            }
         }
         return defects.size() < 2
                 ? Optional.empty()

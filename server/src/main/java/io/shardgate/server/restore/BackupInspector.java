@@ -75,7 +75,8 @@ public final class BackupInspector {
         if (member != null) {
             SortedMap<String, String> files = FileChecksums.computeChecksums(directory);
             return new BackupManifest(
-                    List.of(new BackupManifest.StorageCopy(member, files, DirectoryDefects.listDefects(directory, files.keySet()))),
+                    List.of(new BackupManifest.StorageCopy(
+                            member, files, DirectoryDefects.listDefects(directory, files.keySet()))),
                     List.of());
         }
         DatabaseContents database = DatabaseContents.readDirectory(directory);

@@ -20,7 +20,8 @@ final class DirectoryDefects {
     static List<String> listDefects(Path directory, Set<String> fileNames) throws IOException {
         try {
             LogRange log = LogRange.inspectDirectory(directory.resolve("live/log"));
-            byte[] content = StateFiles.inspectFile(directory.resolve(BackupInspector.STATE_DIRECTORY), GroupSnapshot.FILE_NAME);
+            byte[] content =
+                    StateFiles.inspectFile(directory.resolve(BackupInspector.STATE_DIRECTORY), GroupSnapshot.FILE_NAME);
             if (content == null) {
                 return log.firstIndex() == 1 && log.lastIndex() > 0 ? List.of() : List.of("lacks its group state");
             }

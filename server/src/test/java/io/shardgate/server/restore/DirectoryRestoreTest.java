@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.storage.state.MemberIdentity;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
@@ -41,7 +40,7 @@ class DirectoryRestoreTest {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("../fixtures/format-1/stopped.zip"));
                 Stream<Path> paths = Files.walk(archive.getPath("data"))) {
             for (Path path : paths.toList()) {
-                                    Files.copy(path, directory.resolve(path.toString()));
+                Files.copy(path, directory.resolve(path.toString()));
             }
         }
         manifest = BackupInspector.inspectPath(dataRoot);
@@ -139,7 +138,8 @@ class DirectoryRestoreTest {
                         member.diskId(),
                         member.term() + termOffset,
                         isBlank),
-                new TreeMap<>(), List.of()));
+                new TreeMap<>(),
+                List.of()));
 
         assertThat(BackupCompleteness.listProblems(new BackupManifest(copies, manifest.coordinators())))
                 .singleElement()
@@ -148,10 +148,16 @@ class DirectoryRestoreTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"/log/, lacks log segments", "000000000002.log, is damaged", "/stores/shard-2-, lacks the store of shardId=2"})
-    void twoCopiesWithoutLogSegmentsOrAStoreAreIncomplete(String deletedName, String expectedProblem) throws IOException {
+    @CsvSource({
+        "/log/, lacks log segments",
+        "000000000002.log, is damaged",
+        "/stores/shard-2-, lacks the store of shardId=2"
+    })
+    void twoCopiesWithoutLogSegmentsOrAStoreAreIncomplete(String deletedName, String expectedProblem)
+            throws IOException {
         deleteFiles(nodeDirectory, deletedName);
-        assertThat(BackupCompleteness.listProblems(BackupInspector.inspectPath(dataRoot))).isEmpty();
+        assertThat(BackupCompleteness.listProblems(BackupInspector.inspectPath(dataRoot)))
+                .isEmpty();
 
         deleteFiles(dataRoot.resolve("storage-0-1"), deletedName);
 
@@ -163,7 +169,9 @@ class DirectoryRestoreTest {
 
     private static void deleteFiles(Path parent, String namePart) throws IOException {
         try (Stream<Path> paths = Files.walk(parent)) {
-            for (Path path : paths.filter(each -> Files.isRegularFile(each) && parent.relativize(each).toString().contains(namePart)).toList()) {
+            for (Path path : paths.filter(each -> Files.isRegularFile(each)
+                            && parent.relativize(each).toString().contains(namePart))
+                    .toList()) {
                 Files.delete(path);
             }
         }
