@@ -13,6 +13,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,23 @@ class GroupConfirmationTest {
 
         assertGroupIsStopped();
         assertWriteIsKept();
+    }
+
+    @Test
+    @ExpectedFailure("DurableLog")
+    void supersededProcessThatStillRunsDoesNotConfirmTheGroup() {
+        Map<String, byte[]> oldMetadata = copyMetadata();
+        List<Fault> partitions = List.of(isolateHost(syncFollower), isolateHost(asyncFollower));
+        StorageHost clone =
+                scenario.startDuplicate(asyncFollower, asyncFollower.getImage().createCopy(), false);
+        scenario.submitDeposit();
+
+        stopCoordinatorsAndRouters();
+        List.of(primary, clone).forEach(Host::killProcess);
+        startCoordinators(oldMetadata);
+        partitions.forEach(Fault::endFault);
+
+        assertGroupIsStopped();
     }
 
     /** The old disk joins in one epoch, and confirms the next one, whose metadata has allocated the last term without appointing it. */

@@ -36,9 +36,7 @@ import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +90,7 @@ public final class TopologyCommands {
             }
             members.add(member);
         }
-        PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
+        PlacementPolicy.requireSeparation(state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
         if (state.isInitialized() && !state.getRecord().hasPlacedShards()) {
             PoolPlacement.requireNodeDescriptors(
                     state, nodeIds, state.getShards().size());
@@ -164,7 +162,7 @@ public final class TopologyCommands {
             throw new AdminCommandException("the shards of groupId=" + group.id + " do not fit: " + shortage);
         }
         List<Member> members = PlacementPolicy.substituteMember(group, oldNodeId, newMember);
-        PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
+        PlacementPolicy.requireSeparation(state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
         if (formerMember == null && group.getAllocatedTerm() > 0 && !group.hasQuorumWithout(oldNodeId)) {
             return new Pending(
                     "the other two members of groupId=" + group.id + " must be verified: " + group.describeProblem());
@@ -276,15 +274,11 @@ public final class TopologyCommands {
 
     /** A target discards an aborted import only when the source tells it to. */
     private boolean isAwaitedByImport(Group source) {
-        Set<Integer> formerShardIds = listReports(source)
-                .map(report -> report.route().shardId())
-                .filter(shardId -> state.getShard(shardId).getMoves().isEmpty())
-                .collect(Collectors.toSet());
+
         return state.getGroups().values().stream()
                 .filter(group -> group.id != source.id)
                 .flatMap(TopologyCommands::listReports)
-                .anyMatch(report -> report.isImporting()
-                        && formerShardIds.contains(report.route().shardId()));
+                .anyMatch(report -> report.isImporting() && report.route().groupId() == source.id);
     }
 
     private static Stream<ShardReport> listReports(Group group) {

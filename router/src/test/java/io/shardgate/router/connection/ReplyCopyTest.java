@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
+import io.shardgate.router.memory.ManualOwner;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +50,20 @@ class ReplyCopyTest {
         }
         assertThat(writtenBytes).isGreaterThan(reply.length);
         assertThat(allocatedBytes).isLessThan(stepCount * writtenBytes + 100_000);
+    }
+
+    @Test
+    void createsCommandDescriptionsOnlyWithCredit() {
+        CreditPool pool = new CreditPool(1 << 20);
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        RecordingClient client = new RecordingClient(fixture.router, pool);
+        assertThat(client.sendCommands("COMMAND INFO" + " get".repeat(1_000), "PING"))
+                .isEmpty();
+
+        holder.closeAccount();
+        client.serviceConnection();
+
+        assertThat(client.takeOutput()).startsWith("*1000\r\n").endsWith("+PONG\r\n");
     }
 
     @Test

@@ -37,7 +37,7 @@ public final class LogProjection {
         index = data.state().getCommitIndex();
         recoveryTerm = data.state().getRecoveryTerm();
         data.state()
-                .listShards()
+                .listKnownShards()
                 .forEach(shard -> shardsById.put(shard.getShardId(), new ShardState(shard.createSnapshot())));
     }
 
