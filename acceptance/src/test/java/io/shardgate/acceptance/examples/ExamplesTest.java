@@ -161,7 +161,7 @@ class ExamplesTest {
     void executesConcurrentlyRepeatedTradeOnce() {
         Trade trade = createTrade(1000, 5);
 
-        assertThat(runConcurrently(session -> trade.executeTrade(session, createOrderId())))
+        assertThat(runConcurrently(session -> trade.executeTrade(session, "order")))
                 .containsOnly(true);
 
         assertPlayer(trade.seller(), 100, 4);
