@@ -24,7 +24,7 @@ final class TradesScenario implements Scenario {
     private static final String STREAM = "traders";
     private static final double WRITE_SHARE = 0.15;
     private static final int SATURATING_LOOP_COUNT = 1_024;
-    private static final int GUILD_MEMBER_COUNT = 200;
+    private static final int MAX_GUILD_MEMBER_COUNT = 200;
 
     private long imbalance;
 
@@ -54,7 +54,8 @@ final class TradesScenario implements Scenario {
         double rate = options.getRate(GameScenario.DEFAULT_RATE);
         Duration duration = options.getDuration();
         int loopCount = Math.clamp(playerCount / 100, 1, SATURATING_LOOP_COUNT);
-        load.createPlayers(run.requests);
+        int memberCount = Math.clamp(playerCount / 20, 1, MAX_GUILD_MEMBER_COUNT);
+load.createPlayers(run.requests);
         load.runClosedLoops(loopCount, duration, _ -> load.createOperation(0.7, 0.5), new Measurements());
 
         load.runClosedLoops(loopCount, duration, _ -> load.createOperation(1, 0), beginPhase(run, "peak purchases"));
@@ -66,13 +67,11 @@ final class TradesScenario implements Scenario {
         load.runOpenLoop(rate, duration, () -> load.createOperation(1, 0), beginPhase(run, "purchases"));
         load.runOpenLoop(rate, duration, () -> load.createOperation(1, 1), beginPhase(run, "trades"));
         load.runClosedLoops(
-                GUILD_MEMBER_COUNT,
-                duration,
+                memberCount, duration,
                 index -> load.createBankTrade(index, true),
                 beginPhase(run, "bank first"));
         load.runClosedLoops(
-                GUILD_MEMBER_COUNT,
-                duration,
+                memberCount, duration,
                 index -> load.createBankTrade(index, false),
                 beginPhase(run, "bank second"));
         if (run.scenarioOptions.hasMoves()) {
