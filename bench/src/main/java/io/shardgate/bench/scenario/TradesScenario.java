@@ -55,7 +55,7 @@ final class TradesScenario implements Scenario {
         Duration duration = options.getDuration();
         int loopCount = Math.clamp(playerCount / 100, 1, SATURATING_LOOP_COUNT);
         int memberCount = Math.clamp(playerCount / 20, 1, MAX_GUILD_MEMBER_COUNT);
-load.createPlayers(run.requests);
+        load.createPlayers(run.requests);
         load.runClosedLoops(loopCount, duration, _ -> load.createOperation(0.7, 0.5), new Measurements());
 
         load.runClosedLoops(loopCount, duration, _ -> load.createOperation(1, 0), beginPhase(run, "peak purchases"));
@@ -67,13 +67,9 @@ load.createPlayers(run.requests);
         load.runOpenLoop(rate, duration, () -> load.createOperation(1, 0), beginPhase(run, "purchases"));
         load.runOpenLoop(rate, duration, () -> load.createOperation(1, 1), beginPhase(run, "trades"));
         load.runClosedLoops(
-                memberCount, duration,
-                index -> load.createBankTrade(index, true),
-                beginPhase(run, "bank first"));
+                memberCount, duration, index -> load.createBankTrade(index, true), beginPhase(run, "bank first"));
         load.runClosedLoops(
-                memberCount, duration,
-                index -> load.createBankTrade(index, false),
-                beginPhase(run, "bank second"));
+                memberCount, duration, index -> load.createBankTrade(index, false), beginPhase(run, "bank second"));
         if (run.scenarioOptions.hasMoves()) {
             runWithMoves(run, "purchases, moves", load, rate, 0);
             runWithMoves(run, "trades, moves", load, rate, 1);
