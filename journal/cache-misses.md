@@ -120,4 +120,17 @@ still being compiled. Writes then queue for seconds, and on a host that loses CP
 | Applying | 10% |
 
 The next design should keep a cold write off the loop: give the worker the stored values of the hash tag's cached rows without executing
-first, or let workers read the cache. Executing some imported writes on a move's target would compile that code before the switch.
+first, or let workers read the cache.
+
+## Warming the target of a move
+
+| Change | Slowest write of `cold-shard --quick -- --warm-up 12s --duration 5s`, ms |
+|---|---|
+| None, with `--duration 4s` | 143 in one run; seconds in the three above |
+| The switch waits until the preload is short or has read the cache's capacity, instead of for 10 s | 2,589 in one run. It is kept because a large cache needs more than 10 s, but it is not the fix |
+| And the target's primary executes, without logging it, one transaction on the keys of each imported batch, 15,000 at most. Reads are submitted once for each event batch | 91; then 79, 126 and 55, alternating with 0.2.0 |
+
+The last two changes were not separated, and that build also has the cheaper refusals. The goal of 100 ms is missed in one run of three. An operation at 8,000 writes/s
+took 478 to 483 µs in those runs, which a probe sampled each second, against 412 in the first row's run without that sampling. The sweep of the active set was not repeated.
+
+`ActivePlayerTest` and `CacheWarmingTest` warm a player with three writes, the minimum for a preload. The single write of 0.2.0 would contradict the rule that a first use loads only its rows.

@@ -50,8 +50,34 @@ The last row cannot converge with six replicas on this disk. It was measured wit
 **Not built.** No throttle at all for an ordinary move would be simpler, but a job that writes large values in a closed loop could then prevent every move.
 Repeating the copy instead of replaying the log would write each byte once and combine overwrites, but compactions replace the files meanwhile.
 
-## Open
+## Second trace
 
-These changes are not shown to fix `large-write-moves`. In one further pair, 0.2.0 failed 625,567 operations in a run of 139 s, and commit 3c8098d8 was
-stopped after 190 s without a report. Whether its move was waiting or its writes were failing is unknown. In earlier runs the primaries changed repeatedly. The
-likely reason is that only a primary's workers wait for cache misses, which the coordinator takes for a slow member.
+Those changes did not fix `large-write-moves`: in one pair, 0.2.0 failed 625,567 operations in 139 s, and commit 3c8098d8 was stopped after 190 s. The next probe
+sampled the device's counters, each thread's CPU time and disk traffic, and the nodes' metrics every second.
+
+**The roofline above was wrong, because `dd` ran for only a second.** Six writers of synced 128 KiB blocks reach 1.0 to 1.5 GB/s for that long, but 570 to 700 MB/s
+from the fourth second on. At 4 KB the source writes 380 MB/s: 110 of log, 70 of flushes and 170 of compactions. A pinned log adds 110 of zeros. The device wrote 940 MB/s
+while the target imported 38 MB/s, just above W = 35. So this move cannot converge on one such disk, and must abort without failing a write.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The primary gave each 256 KiB its own sync, whereas followers merge what waits. Syncs of 8 ms thus limited its log to less than W | Commits of 140 to 500 ms; five switchovers in 40 s, with the copy unfinished. Later runs logged "syncs its log slowly" | A full batch waits for the running sync |
+| The copy's baseline included the bulk load, and ignored compactions | A write stall on the source just after the copy | The last 32 intervals cap the baseline. The copy and the catch-up yield to compactions |
+| Validating a worker's result visited every later write | 17% of the primary's loop with a slow disk | It looks its own rows up in the tail index |
+| Random folds read the disk on the serial apply lane | Inferred: full tails without a write stall | A batch behind a backlog folds a sixteenth as often |
+| The catch-up's minimum of 8 MB/s and the zeros kept the disk saturated | 3,000 to 8,000 operations in flight for 25 s | It pauses, and the move aborts if that does not help |
+| A preload counted as progress while the backlog grew | From reading | It counts only after the catch-up |
+
+| Cumulative, single runs | Result |
+|---|---|
+| Switchovers disabled, nothing else | 96,157 failures in 48 s. So they were a symptom, and the guess that cache misses caused them was wrong |
+| The first two changes, and [cheap refusals](duplicate-requests.md) | No switchover; 18,747 operations in flight after 52 s |
+| The first four | 588 failures in 56 s |
+| All | No failure in 50 s; abort after 37 s |
+| All, with writes of 2 KB | No failure; the move completed in 24 s, with at most 113 operations in flight in the samples |
+
+Three runs then alternated with 0.2.0, which was stopped after 32 s with 99,877, 67,787 and 48,205 operations in flight. The new code aborted after 23, 22 and 29 s,
+without a failure and with at most 992, 2,167 and 1,274 in flight. Only its first run continued to the end and was verified; its slowest write took 1.7 s.
+
+**Not built.** Allocating segments without zeros would save 110 MB/s for each group, but each later sync in such a segment changes metadata. More read threads
+would carry the misses through a saturated disk, at the expense of compactions. A move at 4 KB between separate disks is unmeasured.

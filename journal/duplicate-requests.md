@@ -34,4 +34,20 @@ In the simulator, five attempts of a cold write or of a slow read cause one exec
 | Goodput in each 2 s at three times it, % | 17, 31, 18, 23, 25 | 70, 85, 97, 33, 88 |
 | Failed operations from 2 s after the burst | 21,117 | 3,827 |
 
-The goals of 80% and of a recovery within 2 s are missed. The causes of the one low interval and of the later failures were not traced.
+## The cost of a refusal
+
+A profile of the burst had half of the storage loops' time in the reflective codec: each refusal carried the group's route. The loops stalled for up to 0.8 s, and the
+coordinator changed the primary because routers could not reach it. A refusal for load now has no routes, and has a direct codec.
+
+`tools/measure.py overload -- --no-verify` with the game's mix and a burst of 5 s (8 s in the first run), so the intervals are shorter than the default 2 s. The runs did not alternate.
+
+| | Lowest goodput, % | Failed operations from 2 s after the burst | Changes of primary |
+|---|---|---|---|
+| Before | 6.5 | 0 | 1 |
+| Before, with a profiler | 0.2 | 7,851 | 2 |
+| After | 15 | 0 | 0 |
+| After, with a profiler, and commits of 15 ms that also failed operations before the burst | 22 | 2,031 | 0 |
+| After, with the nodes' C2 threads at `SCHED_IDLE` and no sampling of their metrics | 43 | 0 | 0 |
+
+**The goal of 80% is missed.** Without `SCHED_IDLE`, the loss is in the first two seconds, after which the nodes answer more than the measured capacity. The likely cause, not traced, is that the routers'
+limits are fully open when the burst begins, so the nodes decode and refuse tens of thousands of requests in code that three JVMs are compiling on the same core.
