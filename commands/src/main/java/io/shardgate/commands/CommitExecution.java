@@ -36,6 +36,8 @@ import java.util.TreeSet;
  * ID, and never after an abort record; an intent exists exactly as long as the locks of its keys.
  */
 final class CommitExecution {
+    private static final byte[] CONFLICT_REPLY = CommitCommands.encodeRetryError(0);
+
     private final RequestAdmission admission;
     private final Keyspace keyspace;
     private final RowBuffer rows;
@@ -75,7 +77,7 @@ final class CommitExecution {
                 // Another send of this command may still arrive.
                 admission.abortAttempt(rows, getHashTag(), attemptId, time);
             }
-            return createResult(encodeRetryError());
+            return createResult(CONFLICT_REPLY);
         } catch (LimitExceededException error) {
             rows.rollBack(savepoint);
             return createResult(RespWriter.encodeError(String.valueOf(error.getMessage())));
@@ -86,7 +88,7 @@ final class CommitExecution {
     private byte[] prepareIntent() {
         byte[] intentKey = TransactionRows.createIntentKey(command.slot(), attemptId);
         if (rows.findRecord(intentKey) != null) {
-            return encodeRetryError();
+            return CONFLICT_REPLY;
         }
         List<byte[]> keys = listDistinctKeys(command);
         List<KeyEntry> entries = loadKeys(keys);

@@ -1,10 +1,12 @@
 package io.shardgate.simulator;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.TransactionStatus;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.router.Router;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -16,6 +18,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.TradeWorkload;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -65,6 +68,29 @@ class TradeFaultTest extends TradeFixture {
                 .startsWith("TIMEOUT");
 
         assertTraded(true);
+    }
+
+    @Test
+    void resolvedTimeoutRaisesNoFloorOfAnotherShard() {
+        scenario.router.killProcess();
+        scenario.router.setOrderedTimeout(200);
+        scenario.router.startProcess();
+        scenario.runUntil(() -> scenario.router.getRouter().isReady());
+        IntStream.range(0, 20).forEach(_ -> runLine("HSET " + sellerKey + " sword 1"));
+        List<StorageHost> home = scenario.cluster.getGroupHosts(0);
+        Fault loss = scenario.network.dropMessages(
+                Scenario.hasType(DataReply.class).and(envelope -> home.contains(envelope.sender())));
+        List<Envelope> votes = scenario.recordMessages(
+                Scenario.hasType(DataReply.class).and(envelope -> !home.contains(envelope.sender())));
+        assertThat(runLine(formatTrade()).getText()).startsWith("TIMEOUT");
+
+        loss.endFault();
+        scenario.runForMillis(5_000);
+
+        Router router = scenario.router.getRouter();
+        assertThat(router.getSequenceFloors()
+                        .getFloor(router.getPools().computeClusterSlot(buyerKey.getBytes(US_ASCII))))
+                .isEqualTo(((DataReply) votes.getFirst().message()).sequence());
     }
 
     @Test

@@ -173,7 +173,7 @@ public final class CommitCommands {
                 CommandType.TXN, arguments.toArray(new byte[0][]), steps.get(0).slot(), isWrite, steps);
     }
 
-    /** Returns the reply to an attempt that will never commit. The next attempt's ID needs at least {@code minTimeMillis}. */
+    /** Returns the reply to an attempt that will never commit. The next attempt's ID needs at least {@code minTimeMillis}, which is 0 after a conflict. */
     public static byte[] encodeRetryError(long minTimeMillis) {
         return RespWriter.encodeError(RETRY_PREFIX + minTimeMillis);
     }

@@ -372,9 +372,9 @@ final class CommandPipeline {
 
         @Override
         public void raiseFloor(CallResult result) {
-            for (int slot : slots) {
-                router.getSequenceFloors().recordResult(slot, result);
-            }
+            // The sequence is that of the first slot's shard. The votes of a transaction have raised the floors of its
+            // other slots.
+            router.getSequenceFloors().recordResult(slots[0], result);
         }
 
         @Override

@@ -1,7 +1,6 @@
 package io.shardgate.router.transaction;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.Limits;
@@ -16,7 +15,6 @@ import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +46,6 @@ final class Attempts {
     private final long startNanos;
     private final long priority;
 
-    /** When the current attempt got its first vote. */
-    private OptionalLong firstVoteNanos = OptionalLong.empty();
-
     private long minTimeMillis;
     private int timeoutMillis = MIN_TIMEOUT_MILLIS;
     private int retryCount;
@@ -80,26 +75,26 @@ final class Attempts {
     /** Starts an attempt, and prepares the parts from {@code firstPartIndex} on in parallel. */
     void prepareParts(int firstPartIndex, Consumer<Votes> callback) {
         Environment environment = context.environment();
-        firstVoteNanos = OptionalLong.empty();
         byte[] attemptId = RequestIds.generateUuidV7(
                 Math.max(environment.getWallClockMillis(), minTimeMillis), environment.getRandom());
         new VoteCollector(new Attempt(attemptId, plan.getKey(0), priority, timeoutMillis), firstPartIndex, callback)
                 .sendPrepares();
     }
 
-    /** Runs {@code nextAttempt} after a random delay. {@code reply} has ended the last attempt. */
+    /** Like the other method, for an attempt that a node has ended with the error {@code reply}. */
     void scheduleRetry(byte[] reply, Runnable nextAttempt) {
+        long suggestedMillis = CommitCommands.isRetryError(reply) ? CommitCommands.getMinTimeMillis(reply) : 0;
+        minTimeMillis = Math.max(minTimeMillis, suggestedMillis);
+        scheduleRetry(suggestedMillis > 0, nextAttempt);
+    }
+
+    /** Runs {@code nextAttempt} after a random delay. {@code wasReported} is false after a mere conflict. */
+    void scheduleRetry(boolean wasReported, Runnable nextAttempt) {
         Environment environment = context.environment();
-        if (CommitCommands.isRetryError(reply)) {
-            minTimeMillis = Math.max(minTimeMillis, CommitCommands.getMinTimeMillis(reply));
+        if (wasReported) {
+            // With a fixed timeout, every attempt between distant or slow groups would be aborted.
+            timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis);
         }
-        // With a fixed timeout, a transaction between distant or slow groups would be reported and aborted in each
-        // attempt.
-        long nowNanos = environment.getNanoTime();
-        long lockMillis = NANOSECONDS.toMillis(nowNanos - firstVoteNanos.orElse(nowNanos));
-        // The router cannot measure the transit time of a vote, so each retry also adds a quarter.
-        timeoutMillis = Math.min(
-                MAX_TIMEOUT_MILLIS, Math.clamp(2 * lockMillis, timeoutMillis + timeoutMillis / 4, 4 * timeoutMillis));
         releaseResults();
         context.metrics().retryCounter().accept(1);
         long maxDelayNanos = MILLISECONDS.toNanos(1) << Math.min(retryCount++, MAX_BACKOFF_SHIFT);
@@ -167,12 +162,11 @@ final class Attempts {
 
         private void addResult(int voteIndex, CallResult result) {
             // The resend of a prepare command gets a retry error if an earlier send has stored the intent.
+
             if (!result.isError() || CommitCommands.isRetryError(result.reply())) {
                 lockedKeys.add(plan.getKey(firstPartIndex + voteIndex));
             }
             if (!result.isError()) {
-                firstVoteNanos = OptionalLong.of(
-                        firstVoteNanos.orElse(context.environment().getNanoTime()));
                 votes[voteIndex] = retainResult(
                         result.withReply(RespValues.splitArray(result.reply()).getFirst()));
             } else if (failure == null || CommitCommands.isRetryError(failure.reply())) {

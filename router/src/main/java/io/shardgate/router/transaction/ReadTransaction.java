@@ -48,7 +48,7 @@ final class ReadTransaction {
             if (validations.stream().allMatch(result -> Arrays.equals(result.reply(), RespValues.EMPTY_ARRAY))) {
                 completeTransaction(reads, validations.getFirst().sequence());
             } else {
-                retryAfterConflict();
+                attempts.scheduleRetry(false, this::startAttempt);
             }
         });
     }
@@ -96,13 +96,9 @@ final class ReadTransaction {
                     if (releases.stream().allMatch(result -> PartResults.hasInteger(result, CommitCommands.RESOLVED))) {
                         completeTransaction(outcome.votes(), releases.getFirst().sequence());
                     } else {
-                        retryAfterConflict();
+                        attempts.scheduleRetry(true, this::startAttempt);
                     }
                 });
-    }
-
-    private void retryAfterConflict() {
-        attempts.scheduleRetry(RespValues.NULL, this::startAttempt);
     }
 
     private void completeTransaction(List<CallResult> results, long homeSequence) {
