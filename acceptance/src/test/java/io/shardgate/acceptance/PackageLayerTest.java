@@ -30,7 +30,7 @@ class PackageLayerTest {
             storage | root > move, scrub, recovery, backup > request > replication > repair > state > shard > cache, log > runtime
             disk | root > transfer > store, log > file
             backup      | root > format, backend > store
-            commands | root > migration > execution, idempotency > keyspace
+            commands | root > migration > execution > idempotency > keyspace
             router | server > connection > root > dispatch > routing, memory
             cli | root > admin > local > session, process > text
             bench | command > scenario > options, report > load, verify, wide > history > driver, root

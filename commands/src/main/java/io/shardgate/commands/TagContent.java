@@ -24,19 +24,8 @@ public final class TagContent {
 
     /** Returns the whole value of each key. */
     public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
-        List<KeyChange> values = new ArrayList<>();
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
-        KeyScan.scanKeys(
-                keyspace,
-                RowKeys.computeTagPosition(hashTag, false),
-                RowKeys.computeTagPosition(hashTag, true),
-                (_, key, _, _) -> {
-                    if (Arrays.equals(Slots.getHashTag(key), hashTag)) {
-                        values.add(readValue(keyspace, keyspace.loadKey(key)));
-                    }
-                    return true;
-                });
-        return values;
+return KeyScan.listTagKeys(keyspace, hashTag).stream().map(key -> readValue(keyspace, keyspace.loadKey(key))).toList();
     }
 
     private static KeyChange readValue(Keyspace keyspace, KeyEntry entry) {

@@ -88,6 +88,7 @@ public final class WriteRequest {
         } catch (CommandException invalidCount) {
             return requestId;
         }
-        return keyIndex < arguments.length ? arguments[keyIndex] : requestId;
+        if (keyIndex < arguments.length && Arguments.isKeyword(arguments[keyIndex - 1], "MSETEX")) { keyIndex++; }
+return keyIndex < arguments.length ? arguments[keyIndex] : requestId;
     }
 }

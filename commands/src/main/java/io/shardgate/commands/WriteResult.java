@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.idempotency.ErasedReplies;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.LastDeletions;
@@ -47,7 +48,7 @@ public record WriteResult(
             byte[] key = change.key();
             if (key[0] == RowTables.HEADS) {
                 KeyHead.replaceVersion(change.value(), newSequence);
-            } else if (key[0] == RowTables.DELETIONS) {
+            } else if (ErasedReplies.hasSequence(key)) { ErasedReplies.replaceSequence(change.value(), newSequence); } else if (key[0] == RowTables.DELETIONS) {
                 LastDeletions.replaceSequence(change.value(), sequence, newSequence);
             } else if (RowTables.isRequestRecord(key) && change.kind() != RowChange.Kind.DISCARD_RANGE) {
                 RequestRecord.replaceSequence(key, change.value(), newSequence);

@@ -1,5 +1,6 @@
 package io.shardgate.storage;
 
+import io.shardgate.storage.state.LogRotation;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -86,6 +87,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final Scrubber scrubber;
     private final TimingReporter timings;
     private final UnusedStores unusedStores;
+private final LogRotation logRotation;
     private final PoolUpdater pools;
     private final RecoveryService recovery;
     private final BackupService backup;
@@ -115,6 +117,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.repairs =
                 new RepairService(context, data, () -> coordinator.requestHeartbeat(false), coordinator::sendMessage);
         this.scrubber = new Scrubber(context, data, repairs);
+this.logRotation = new LogRotation(context, data);
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);
@@ -359,7 +362,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                                         ? primary.getRetainedIndex()
                                         : repairs.getPeerReports().getRetainedIndex()),
                         repairs.getRetainedIndex());
-        unusedStores.handleTick();
+        if (logRotation.rotateIfDue() && servingPrimary != null) { servingPrimary.refreshCommitLatency(); }
+unusedStores.handleTick();
         pools.createProposedStores();
         duplicateStateFilesIfDue();
         timings.handleTick();

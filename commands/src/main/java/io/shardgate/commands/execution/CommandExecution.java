@@ -1,5 +1,6 @@
 package io.shardgate.commands.execution;
 
+import io.shardgate.protocol.command.GuardOperator;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LimitExceededException;
 import io.shardgate.commands.keyspace.RowBuffer;
@@ -58,7 +59,7 @@ public final class CommandExecution {
     private void dispatchCommand(DataCommand command) {
         CommandType type = command.type();
         switch (type) {
-            case HSET, HSETNX, HMSET, HGET, HMGET, HDEL, HINCRBY, HEXISTS, HLEN, HDELIFEQ ->
+            case HSET, HSETNX, HMSET, HGET, HMGET, HDEL, HINCRBY, HEXISTS, HLEN, HDELIFEQ, HSTRLEN, HGETDEL, HINCRBYFLOAT ->
                 HashCommands.executeCommand(type, command.arguments(), loadHash(command.arguments()[1]), reply);
             case HGETALL, HKEYS, HVALS, HSCAN -> {
                 // Saving can change the layout, and with it the order of the fields.
@@ -67,13 +68,17 @@ public final class CommandExecution {
             }
             case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT, PERSIST, TTL, PTTL, EXPIRETIME, PEXPIRETIME ->
                 ExpiryCommands.executeCommand(type, command.arguments(), getSavedKeyspace(), reply);
-            case GET, SET, SETEX, PSETEX, GETEX, MGET, INCR, INCRBY, DECR, DECRBY ->
-                StringCommands.executeCommand(type, command.arguments(), getSavedKeyspace(), reply);
-            case DEL, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN, SHARDWATCH, SHARDEXPIRE ->
+            case GET, SET, SETEX, PSETEX, GETEX, MGET, INCR, INCRBY, DECR, DECRBY, SETNX, MSET, MSETNX, MSETEX, GETSET, GETDEL, DELIFEQ, STRLEN, INCRBYFLOAT -> StringCommands.executeCommand(command, getSavedKeyspace(), reply);
+case HRANDFIELD -> {
+ long randomSeed = getSavedKeyspace().getContext().randomSeed() + reply.getSize();
+ RandomFields.executeCommand(command.arguments(), loadHash(command.arguments()[1]), randomSeed, reply);
+}
+case ERASETAG -> reply.writeInteger(TagErasure.eraseTag(getSavedKeyspace(), command.arguments()[1]));
+            case DEL, UNLINK, MEMORY, SHARDCOUNT, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN, SHARDWATCH, SHARDEXPIRE ->
                 scannedKeyCount += KeyCommands.executeCommand(command, getSavedKeyspace(), reply);
             case TXN -> executeTxn(command.steps());
             case SHARDEXEC -> executeQueuedCommands(command.steps());
-            case REQUIRE, REQUIREVERSION, WATCHED, REQUESTID, SHARDPOOLS, GETREPLY, CANCELREQUEST ->
+            case REQUIRE, REQUIREVERSION, REQUIRELEN, REQUIREVALUE, DBSIZE, WATCHED, REQUESTID, SHARDPOOLS, GETREPLY, CANCELREQUEST ->
                 throw new CommandException("ERR " + type + " is not valid at this position");
         }
         reply.checkSize(0);
@@ -130,9 +135,11 @@ public final class CommandExecution {
                 return true;
             }
             reply.writeOk();
-            return step.type() == CommandType.REQUIRE
-                    ? HashCommands.evaluateGuard(arguments, loadHash(arguments[1]))
-                    : getSavedKeyspace().hasVersion(arguments[1], Arguments.parseInteger(arguments[2]));
+            return switch (step.type()) {
+case REQUIRE -> HashCommands.evaluateGuard(arguments, loadHash(arguments[1]));
+case REQUIRELEN -> GuardOperator.parseLengthOperator(arguments).compareIntegers(loadHash(arguments[1]).getFieldCount(), Arguments.parseInteger(arguments[3]));
+case REQUIREVALUE -> StringCommands.hasValue(keyspace, getSavedKeyspace().loadKey(arguments[1]), arguments[3]) == (GuardOperator.parseValueOperator(arguments) == GuardOperator.EQ);
+default -> getSavedKeyspace().hasVersion(arguments[1], Arguments.parseInteger(arguments[2])); };
         } catch (CommandException error) {
             throw new CommandException("TXNABORT " + index + " " + error.getMessage());
         }

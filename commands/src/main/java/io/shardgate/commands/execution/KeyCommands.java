@@ -1,5 +1,7 @@
 package io.shardgate.commands.execution;
 
+import io.shardgate.commands.keyspace.StoredHash;
+import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.KeyScan;
 import io.shardgate.commands.keyspace.Keyspace;
@@ -21,7 +23,9 @@ final class KeyCommands {
     static int executeCommand(DataCommand command, Keyspace keyspace, Reply reply) {
         byte[][] arguments = command.arguments();
         switch (command.type()) {
-            case DEL -> {
+            case MEMORY -> writeUsage(keyspace, keyspace.loadKey(arguments[2]), reply);
+case SHARDCOUNT -> reply.writeInteger(countKeys(arguments, keyspace));
+case DEL, UNLINK -> {
                 int deletedCount = 0;
                 for (byte[] key : command.getKeys()) {
                     deletedCount += keyspace.deleteKey(keyspace.loadKey(key)) ? 1 : 0;
@@ -67,7 +71,24 @@ final class KeyCommands {
         return 0;
     }
 
-    private static int scanHashTag(byte[][] arguments, Keyspace keyspace, Reply reply) {
+    /** Replies the bytes of the key, its field names and its values, before compression. */
+private static void writeUsage(Keyspace keyspace, KeyEntry entry, Reply reply) {
+ if (entry.head() == null) { reply.writeValue(null); return; }
+ long[] byteCount = {entry.key().length};
+ if (entry.isHash()) { new StoredHash(keyspace, entry).visitFields((name, value) -> byteCount[0] += name.length + value.get().length); }
+ else { byteCount[0] += StringCommands.measureValue(keyspace, entry); }
+ reply.writeInteger(byteCount[0]);
+}
+
+private static long countKeys(byte[][] arguments, Keyspace keyspace) {
+ long[] keyCount = {0};
+ KeyScan.scanKeys(keyspace, ScanCursors.computePosition(parseSlot(arguments[1]), 0), ScanCursors.computePosition(parseSlot(arguments[2]), -1), (_, _, _, _) -> { keyCount[0]++; return true; });
+ return keyCount[0];
+}
+
+private static int parseSlot(byte[] argument) { return Math.clamp(Arguments.parseInteger(argument), 0, Slots.SLOT_COUNT - 1); }
+
+private static int scanHashTag(byte[][] arguments, Keyspace keyspace, Reply reply) {
         ScanOptions options = ScanOptions.parseKeyScanOptions(arguments, 2);
         byte[] hashTag = options.findHashTag();
         if (hashTag == null) {
@@ -80,7 +101,7 @@ final class KeyCommands {
     }
 
     private static int scanShard(byte[][] arguments, Keyspace keyspace, Reply reply) {
-        int lastSlot = Math.clamp(Arguments.parseInteger(arguments[1]), 0, Slots.SLOT_COUNT - 1);
+        int lastSlot = parseSlot(arguments[1]);
         long lastPosition = ScanCursors.computePosition(lastSlot, -1);
         // After the last slot this overflows to 0, which ends the scan.
         long endCursor = ScanCursors.convertToKeyCursor(lastPosition + 1);

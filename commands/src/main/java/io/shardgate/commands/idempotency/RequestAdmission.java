@@ -238,7 +238,7 @@ public final class RequestAdmission {
 
     private static Lookup findRecord(RowBuffer rows, byte[] hashTag, byte[] key, byte @Nullable [] annotationKey) {
         byte[] row = rows.copyRow(key);
-        return new Lookup(hashTag, key, row == null ? null : RequestRecord.decodeRow(key, row), null, annotationKey);
+        return new Lookup(hashTag, key, row == null ? null : ErasedReplies.hideErasedReply(rows, hashTag, RequestRecord.decodeRow(key, row)), null, annotationKey);
     }
 
     private static String formatExpiredError(long idMillis, RetentionState retention) {

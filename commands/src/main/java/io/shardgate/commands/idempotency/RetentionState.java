@@ -65,7 +65,8 @@ public record RetentionState(long knownCutoffMillis, long watermarkMillis, long[
     /** Frees the records below {@code endMillis}, which exceeds the watermark, and returns the new state. */
     RetentionState advanceWatermark(RowBuffer rows, long endMillis) {
         rows.discardRange(RequestKeys.createExpiringBound(watermarkMillis), RequestKeys.createExpiringBound(endMillis));
-        long[] remainingEnds = Arrays.stream(batchEndsMillis)
+        ErasedReplies.handleFreedRecords(rows, watermarkMillis, endMillis);
+long[] remainingEnds = Arrays.stream(batchEndsMillis)
                 .filter(batchEndMillis -> batchEndMillis > endMillis)
                 .toArray();
         RetentionState state = new RetentionState(knownCutoffMillis, endMillis, remainingEnds);

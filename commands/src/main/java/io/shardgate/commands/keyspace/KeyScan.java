@@ -1,5 +1,8 @@
 package io.shardgate.commands.keyspace;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.shardgate.protocol.Slots;
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.ScanCursors;
@@ -49,7 +52,14 @@ public final class KeyScan {
         }
     }
 
-    private boolean visitHead(byte[] headKey, byte[] row) {
+    public static List<byte[]> listTagKeys(Keyspace keyspace, byte[] hashTag) {
+List<byte[]> keys = new ArrayList<>();
+scanKeys(keyspace, RowKeys.computeTagPosition(hashTag, false), RowKeys.computeTagPosition(hashTag, true), (_, key, _, _) -> {
+ if (Arrays.equals(Slots.getHashTag(key), hashTag)) { keys.add(key); }
+ return true; });
+return keys; }
+
+private boolean visitHead(byte[] headKey, byte[] row) {
         visitFormerKeysUpTo(headKey);
         visitKey(headKey, KeyHead.readEncoding(row), row.length);
         return isRunning;

@@ -28,7 +28,10 @@ public interface LogStore {
     /** Allows the entries before {@code index} to be deleted. Any suffix of them may remain. */
     void discardBefore(long index);
 
-    /** Frees the space of the discarded entries before it returns, even if that delays other writes to the device. */
+    /** Makes later entries go to another file, and makes {@link #discardBefore} delete the present files instead of reusing them. */
+default void rotateFiles() {}
+
+/** Frees the space of the discarded entries before it returns, even if that delays other writes to the device. */
     void reclaimSpace();
 
     /** Returns about how much space the entries from {@code fromIndex}, inclusive, to {@code toIndex}, exclusive, take. */

@@ -33,6 +33,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     private final SegmentWriter writer;
     private final CloseGuard guard = new CloseGuard("log");
     private @Nullable Exception writeFailure;
+private boolean isRotationRequested;
 
     /** Absent if an earlier process began the current segment, or that has a truncation or a reset. */
     private @Nullable SegmentSummary summary;
@@ -110,7 +111,10 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     }
 
     @Override
-    public void reclaimSpace() {
+public void rotateFiles() { isRotationRequested = true; pool.retireFiles(); requestSpareIfDue(); }
+
+@Override
+public void reclaimSpace() {
         try {
             pool.reclaimSpace();
         } catch (IOException e) {
@@ -178,7 +182,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     private void requestSpareIfDue() {
         Segment segment = writer.getSegment();
         pool.setUsedFraction((double) writer.getEndOffset() / segment.capacityBytes());
-        long dueOffset = segment.number() == SegmentPool.FIRST_SEGMENT_NUMBER ? segment.capacityBytes() / 4 : 0;
+        long dueOffset = segment.number() == SegmentPool.FIRST_SEGMENT_NUMBER && !isRotationRequested ? segment.capacityBytes() / 4 : 0;
         if (writer.getEndOffset() > Math.max(dueOffset, Segment.FIRST_RECORD_OFFSET)) {
             pool.requestSpare();
         }
@@ -195,12 +199,13 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
             pool.prepareSpare();
         }
         if (endOffset > Segment.FIRST_RECORD_OFFSET
-                && endOffset + batchBytes > writer.getSegment().capacityBytes()) {
+                && (isRotationRequested || endOffset + batchBytes > writer.getSegment().capacityBytes())) {
             Segment spare = pool.takeSpare();
             if (spare != null) {
                 pool.setPendingSummary(summary == null ? null : summary.encodeSummary(endOffset));
                 summary = new SegmentSummary(writer.getNextRecordNumber());
                 writer.switchSegment(spare);
+isRotationRequested = false;
             }
         }
     }

@@ -32,6 +32,7 @@ final class RocksShardStore implements ShardStore {
     private final StoreWriter writer;
     private final RowFolder folder;
     private final StoreCompactor compactor;
+private final StorePurger purger;
     private final Set<RocksStoreSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
     RocksShardStore(StoreId storeId, Path directory, boolean isNew, StoreContext context, Runnable closeListener)
@@ -49,6 +50,7 @@ final class RocksShardStore implements ShardStore {
             writer = new StoreWriter(context, database, sizes, loader);
             folder = new RowFolder(database, context.compressor(), loader, writer);
             compactor = new StoreCompactor(resources, calls, writer, sizes, folder);
+purger = new StorePurger(context, calls, writer, folder, compactor);
             sizes.updateSizes();
         } catch (RocksDBException | RuntimeException e) {
             RocksDatabaseCloser.closeDatabase(database);
@@ -176,7 +178,9 @@ final class RocksShardStore implements ShardStore {
         return sizes;
     }
 
-    StoreCompactor getCompactor() {
+    StorePurger getPurger() { return purger; }
+
+StoreCompactor getCompactor() {
         return compactor;
     }
 

@@ -145,7 +145,14 @@ final class StoreCompactor {
         return estimatedSequence >= 0;
     }
 
-    private Garbage estimateGarbage() throws RocksDBException {
+    /** Returns whether the table files are free of every deleted or overwritten row that was flushed before the call. */
+boolean removeAllGarbage() throws RocksDBException {
+ long sequenceNumber = database.getLatestSequenceNumber();
+ waitForEarlierSnapshots();
+ return !hasSnapshotBefore(sequenceNumber) && compactAllFiles();
+}
+
+private Garbage estimateGarbage() throws RocksDBException {
         double minRatio = Math.max(LOW_SPACE_GARBAGE_RATIO, (double) MIN_GARBAGE_BYTES / sizes.getSizeBytes());
         Options options = resources.getInspectOptions();
         return new Garbage(
@@ -192,19 +199,18 @@ final class StoreCompactor {
                 && hasSnapshotBefore(database.getLatestSequenceNumber());
     }
 
-    private void compactAllFiles() throws RocksDBException {
+    private boolean compactAllFiles() throws RocksDBException {
         writer.getDiscardedRanges().clearRanges();
-        compactRange(null, null);
+        return compactRange(null, null);
     }
 
-    /** A null key leaves that end of the range open. */
-    private synchronized void compactRange(byte @Nullable [] fromKey, byte @Nullable [] toKey) throws RocksDBException {
-        manualCompactionCount.incrementAndGet();
+    /** A null key leaves that end of the range open. Returns false if a step lacked space, or the store is closed. */
+private synchronized boolean compactRange(byte @Nullable [] fromKey, byte @Nullable [] toKey) throws RocksDBException { boolean isComplete = false; manualCompactionCount.incrementAndGet();
         try (CompactRangeOptions options = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             if (!calls.getGuard().isClosed()) {
-                database.compactRange(database.getDefaultColumnFamily(), fromKey, toKey, options);
+                database.compactRange(database.getDefaultColumnFamily(), fromKey, toKey, options); isComplete = true;
             }
         } catch (RocksDBException e) {
             if (!RocksErrors.isCompactionTooLarge(e)) {
@@ -212,8 +218,6 @@ final class StoreCompactor {
             }
             estimatedSequence = -1;
         } finally {
-            manualCompactionCount.decrementAndGet();
-        }
-        sizes.updateSizes();
+            manualCompactionCount.decrementAndGet(); } sizes.updateSizes(); return isComplete;
     }
 }

@@ -19,7 +19,10 @@ final class StoreMaintenance implements AutoCloseable {
     /** An import waits for the end of a backlog. */
     private static final Duration BACKLOG_UPDATE_DELAY = Duration.ofMillis(50);
 
-    private static final int CHECKS_PER_BUDGET = 16;
+    /** Purges take at most a tenth of the time, however many erasures there are. */
+private static final int PURGE_PAUSE_FACTOR = 9;
+
+private static final int CHECKS_PER_BUDGET = 16;
     private static final Duration BACKLOG_CHECK_DELAY = Duration.ofMillis(500);
     private static final Duration LOW_SPACE_CLEANUP_DELAY = Duration.ofSeconds(2);
     /** RocksDB delays writes, and so deletions, from this backlog. */
@@ -41,7 +44,8 @@ final class StoreMaintenance implements AutoCloseable {
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
     private final BackgroundThread backlogThread = new BackgroundThread("store-backlog", this::shrinkBacklogs);
-    /** The other threads may be waiting for the flush that a clock step has stopped. */
+    private final BackgroundThread purgeThread = new BackgroundThread("store-purge", this::purgeStores);
+/** The other threads may be waiting for the flush that a clock step has stopped. */
     private final BackgroundThread clockThread = new BackgroundThread("store-clock", this::updateWriteRate);
 
     /** The part of the reserve that compactions leave for the log of deletions. Another program may take whatever is released. */
@@ -72,7 +76,9 @@ final class StoreMaintenance implements AutoCloseable {
         cleanupThread.requestDelayedRun(idleDelay);
     }
 
-    SpaceReserve getReserve() {
+    void schedulePurge() { purgeThread.requestDelayedRun(idleDelay); }
+
+SpaceReserve getReserve() {
         return reserve;
     }
 
@@ -127,7 +133,8 @@ final class StoreMaintenance implements AutoCloseable {
 
     @Override
     public void close() {
-        clockThread.close();
+        purgeThread.close();
+clockThread.close();
         backlogThread.close();
         reclaimThread.close();
         pollThread.close();
@@ -165,7 +172,14 @@ final class StoreMaintenance implements AutoCloseable {
         }
     }
 
-    private void shrinkBacklogs() {
+    private void purgeStores() {
+for (RocksShardStore store : openStores) {
+ long startNanos = System.nanoTime();
+ store.getPurger().purgeIfRequested();
+ purgeThread.pauseThread(Duration.ofNanos(PURGE_PAUSE_FACTOR * (System.nanoTime() - startNanos)));
+} }
+
+private void shrinkBacklogs() {
         openStores.stream()
                 .filter(store -> store.getSizes().getBacklog() > 0)
                 .forEach(store -> store.getCompactor().shrinkLevelZero());

@@ -64,6 +64,7 @@ final class StoreWriter {
         sizes.markStale();
         maintenance.recordWrite(encodedBatch.length);
         maintenance.scheduleCleanup();
+if (changes.stream().anyMatch(change -> change.key()[0] == RowTables.PURGE_REQUEST)) { maintenance.schedulePurge(); }
     }
 
     /** Passes the applied sequence to {@code function}. RocksDB holds exactly the batches up to it during that call. */

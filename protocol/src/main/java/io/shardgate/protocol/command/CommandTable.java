@@ -75,7 +75,16 @@ public final class CommandTable {
     public static void checkSyntax(DataCommand command) {
         byte[][] arguments = command.arguments();
         switch (command.type()) {
-            case HSET, HMSET -> {
+            case MSET, MSETNX -> { if (arguments.length % 2 == 0) { throw createArityError(command.type()); } }
+case MSETEX -> SetOptions.parseOptionsAfterPairs(arguments);
+case HGETDEL -> CommandSyntax.checkFieldCount(arguments);
+case HRANDFIELD -> RandomFieldOptions.parseOptions(arguments);
+case HINCRBYFLOAT -> ExtendedFloats.checkFiniteIncrement(arguments[3]);
+case MEMORY -> CommandSyntax.checkMemoryOptions(arguments);
+case ERASETAG -> CommandSyntax.checkHashTag(arguments[1]);
+case REQUIRELEN -> GuardOperator.parseLengthOperator(arguments);
+case REQUIREVALUE -> GuardOperator.parseValueOperator(arguments);
+case HSET, HMSET -> {
                 if (arguments.length % 2 != 0) {
                     throw createArityError(command.type());
                 }
@@ -219,8 +228,10 @@ public final class CommandTable {
             if (length <= Limits.MAX_NAME_BYTES) {
                 continue;
             }
-            if (i <= keyCount || isFieldName(type, i)) {
-                String subject = i <= keyCount ? "key" : "field name";
+            int keyOffset = i - type.getLayout().getFirstKeyIndex();
+int keyStep = type.getLayout().getKeyStep();
+boolean isKey = keyOffset >= 0 && keyOffset % keyStep == 0 && keyOffset / keyStep < keyCount;
+if (isKey || isFieldName(type, i)) { String subject = isKey ? "key" : "field name";
                 throw new CommandException(Limits.formatSizeError(subject, length, Limits.MAX_NAME_BYTES));
             }
             if (length > Limits.MAX_VALUE_BYTES) {
@@ -261,9 +272,7 @@ public final class CommandTable {
         if (keyCount == 0) {
             return DataCommand.MULTIPLE_SLOTS;
         }
-        int slot = Slots.computeSlot(arguments[1]);
-        for (int i = 2; i <= keyCount; i++) {
-            if (Slots.computeSlot(arguments[i]) != slot) {
+        int slot = Slots.computeSlot(DataCommand.getKey(type, arguments, 0)); for (int i = 1; i < keyCount; i++) { if (Slots.computeSlot(DataCommand.getKey(type, arguments, i)) != slot) {
                 return DataCommand.MULTIPLE_SLOTS;
             }
         }

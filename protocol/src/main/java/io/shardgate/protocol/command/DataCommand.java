@@ -1,5 +1,6 @@
 package io.shardgate.protocol.command;
 
+import java.util.stream.IntStream;
 import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,9 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
     /** Returns the keys in argument order, those of the steps included, with repetitions. */
     public List<byte[]> getKeys() {
         if (steps.isEmpty()) {
-            return Arrays.asList(arguments).subList(1, 1 + getKeyCount(type, arguments));
+            int firstIndex = type.getLayout().getFirstKeyIndex();
+int keyCount = getKeyCount(type, arguments);
+return type.getLayout().getKeyStep() == 1 ? Arrays.asList(arguments).subList(firstIndex, firstIndex + keyCount) : IntStream.range(0, keyCount).mapToObj(index -> getKey(type, arguments, index)).toList();
         }
         List<byte[]> keys = new ArrayList<>();
         for (DataCommand step : steps) {
@@ -41,7 +44,7 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
                 return key;
             }
         }
-        return getKeyCount(type, arguments) == 0 ? null : arguments[1];
+        return getKeyCount(type, arguments) == 0 ? null : getKey(type, arguments, 0);
     }
 
     /** Returns the slots that the command is limited to, with repetitions; none for a scan of all keys. */
@@ -69,10 +72,16 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
                 : steps.stream().anyMatch(DataCommand::mayAddData);
     }
 
-    static int getKeyCount(CommandType type, byte[][] arguments) {
+    static byte[] getKey(CommandType type, byte[][] arguments, int keyIndex) { return arguments[type.getLayout().getFirstKeyIndex() + keyIndex * type.getLayout().getKeyStep()]; }
+
+/** Throws CommandException if the arguments do not tell where the keys are. */
+static int getKeyCount(CommandType type, byte[][] arguments) {
         return switch (type.getLayout()) {
             case NO_KEY -> 0;
             case KEYS -> arguments.length - 1;
+case KEY_VALUE_PAIRS -> (arguments.length - 1) / 2;
+case COUNTED_KEY_VALUE_PAIRS -> CommandSyntax.parsePairCount(arguments);
+case SUBCOMMAND_KEY -> { CommandSyntax.checkMemorySubcommand(arguments); yield 1; }
             default -> 1;
         };
     }

@@ -1,5 +1,6 @@
 package io.shardgate.protocol.command;
 
+import io.shardgate.protocol.SlotRange;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.RequestIds;
@@ -98,7 +99,12 @@ public final class InternalCommands {
         return CommandTable.parseRouterCommand(arguments.toArray(new byte[0][]));
     }
 
-    /** Returns the slot at which a {@code SCAN} continues; its shard receives {@link #createScan}. */
+    /** Returns the read behind {@code DBSIZE} for the shard of {@code slots}. It replies the number of keys in them. */
+public static DataCommand createCount(SlotRange slots) {
+ return CommandTable.parseRouterCommand(new byte[][] {encodeName(CommandType.SHARDCOUNT), Arguments.formatInteger(slots.firstSlot()), Arguments.formatInteger(slots.lastSlot())});
+}
+
+/** Returns the slot at which a {@code SCAN} continues; its shard receives {@link #createScan}. */
     public static int getScanSlot(DataCommand scan) {
         return ScanCursors.getSlot(ScanCursors.parseKeyCursor(scan.arguments()[1]));
     }

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.command.RandomFieldOptions;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.RespValues;
@@ -47,7 +48,7 @@ final class CommandBatcher {
     }
 
     /** The writes of a batch share one key version, so a write that reports a version is not batched. */
-    static boolean isBatchable(DataCommand command) {
+    static boolean isBatchable(DataCommand command) { if (RandomFieldOptions.hasNestedPairs(command)) { return false; }
         return command.steps().isEmpty()
                 ? command.getKeys().size() == 1 && !command.type().isRequestIdCommand()
                 : command.findFirstKey() != null

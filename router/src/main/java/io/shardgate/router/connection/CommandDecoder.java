@@ -180,7 +180,7 @@ final class CommandDecoder {
         if (!state.isAuthenticated()
                 && command != RouterCommand.AUTH
                 && command != RouterCommand.HELLO
-                && command != RouterCommand.QUIT) {
+                && command != RouterCommand.RESET && command != RouterCommand.QUIT) {
             throw new CommandException("NOAUTH Authentication required.");
         }
         if (command == null) {
@@ -202,7 +202,10 @@ final class CommandDecoder {
                         transaction.isQueuing()
                                 ? transaction.queueLocalReply(RespValues.OK)
                                 : transaction.clearTransaction());
-            case QUIT -> {
+            case RESET -> {
+if (multiplexedCalls != null) { throw new CommandException("ERR RESET after MULTIPLEX is not allowed; reconnect instead"); }
+transaction.clearTransaction(); addReply(state.executeReset()); }
+case QUIT -> {
                 addReply(RespValues.OK);
                 quitListener.run();
             }

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.command.RandomFieldOptions;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -34,6 +35,9 @@ final class DataCommands {
 
     /** With more arguments in flight, the parts of one read would expire behind each other on the nodes. */
     private static final int MAX_IN_FLIGHT_ARGUMENT_COUNT = 100_000;
+
+/** Each part of {@code DBSIZE} reads all heads of a shard. */
+private static final int MAX_COUNTING_SHARD_COUNT = 8;
 
     private final Router router;
     private final CommandPipeline pipeline;
@@ -162,14 +166,14 @@ final class DataCommands {
                 byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, parts, results);
                 // The parts must be unreachable before a conversion to RESP2 copies the reply again.
                 Arrays.fill(results, null);
-                pipeline.completeCommand(pending, prefix, reply);
+                pipeline.completeCommand(pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply));
             });
         });
     }
 
-    /** Combines the replies of an {@code EXISTS} or {@code MGET} that spans shards. */
+    /** Combines the replies of a {@code DBSIZE}, {@code EXISTS} or {@code MGET} that spans shards. */
     private byte[] combineReplies(DataCommand command, List<ShardCommand> parts, CallResult[] results) {
-        if (command.type() == CommandType.EXISTS) {
+        if (command.type() != CommandType.MGET) {
             long keyCount = 0;
             for (CallResult result : results) {
                 keyCount += RespValues.readInteger(result.reply(), 0);
@@ -223,7 +227,8 @@ final class DataCommands {
         }
 
         private int countArguments(int partIndex) {
-            return parts.get(partIndex).command().arguments().length;
+            DataCommand command = parts.get(partIndex).command();
+return command.type() == CommandType.SHARDCOUNT ? MAX_IN_FLIGHT_ARGUMENT_COUNT / MAX_COUNTING_SHARD_COUNT : command.arguments().length;
         }
 
         void addResult(int partIndex, CallResult result) {

@@ -133,32 +133,27 @@ final class ServerDescription {
         for (CommandType type : CommandType.values()) {
             if (type.isClientCommand()) {
                 String flag = type.getCategory() == CommandType.Category.READ ? "readonly" : "write";
-                int lastKeyIndex = switch (type.getLayout()) {
-                    case NO_KEY -> 0;
-                    case KEYS -> -1;
-                    default -> 1;
-                };
                 String name = type.getLowerCaseName();
-                descriptions.put(name, describeCommand(name, type.getArity(), flag, lastKeyIndex));
+                descriptions.put(name, describeCommand(name, type.getArity(), flag, type.getLayout()));
             }
         }
         for (RouterCommand command : RouterCommand.values()) {
             String name = command.getLowerCaseName();
-            descriptions.put(name, describeCommand(name, command.getArity(), "noscript", 0));
+            descriptions.put(name, describeCommand(name, command.getArity(), "noscript", CommandType.Layout.NO_KEY));
         }
         return descriptions;
     }
 
     /** Returns name, arity, flags, first key, last key, key step, and four empty lists for the fields of Redis 7. */
-    private static byte[] describeCommand(String name, int arity, String flag, int lastKeyIndex) {
-        int firstKeyIndex = lastKeyIndex == 0 ? 0 : 1;
+    private static byte[] describeCommand(String name, int arity, String flag, CommandType.Layout layout) { int lastKeyIndex = switch (layout) { case NO_KEY, COUNTED_KEY_VALUE_PAIRS -> 0; case KEYS, KEY_VALUE_PAIRS -> -1; default -> layout.getFirstKeyIndex(); };
+int firstKeyIndex = lastKeyIndex == 0 ? 0 : layout.getFirstKeyIndex();
         RespWriter description = new RespWriter().writeArrayHeader(10);
         description
                 .writeBulkString(name)
                 .writeInteger(arity)
                 .writeArrayHeader(1)
                 .writeSimpleString(flag);
-        description.writeInteger(firstKeyIndex).writeInteger(lastKeyIndex).writeInteger(firstKeyIndex);
+        description.writeInteger(firstKeyIndex).writeInteger(lastKeyIndex).writeInteger(lastKeyIndex == 0 ? 0 : layout.getKeyStep());
         for (int i = 0; i < 4; i++) {
             description.writeArrayHeader(0);
         }

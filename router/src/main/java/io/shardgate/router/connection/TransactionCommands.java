@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.command.RandomFieldOptions;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -236,7 +237,7 @@ final class TransactionCommands {
             return () -> pipeline.completeCommand(pending, null, RespWriter.encodeError(error.getMessage()));
         }
         return () -> dataCommands.sendParts(pending, ShardCommand.splitCommand(exec, router.getPools()), results -> {
-            byte[] reply = results[0].reply();
+            byte[] reply = pending.isResp3 ? results[0].reply() : RandomFieldOptions.flattenPairs(exec, results[0].reply());
             boolean isAborted = Arrays.equals(reply, RespValues.NULL);
             pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));
         });

@@ -306,7 +306,10 @@ public final class ReplicatedLog {
         }
     }
 
-    /** Like {@link #discardBefore}, but frees the space on the calling thread, during recovery. */
+    /** See {@link LogStore#rotateFiles}. */
+public void rotateFiles() { context.runBlocking(WorkerLane.LOG, store::rotateFiles, () -> {}); }
+
+/** Like {@link #discardBefore}, but frees the space on the calling thread, during recovery. */
     public void reclaimSpaceBefore(long index) {
         if (index > firstIndex) {
             advanceFirstIndex(index);

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import java.nio.ByteBuffer;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.HeadFilter;
@@ -22,8 +23,7 @@ final class ReadSet {
             consumer.accept(change.keyHash);
         }
         if (change.key[0] == RowTables.HEADS) {
-            consumer.accept(RowTables.getTagPrefix(change.key));
-        }
+            consumer.accept(RowTables.getTagPrefix(change.key)); } else if (change.key[0] == RowTables.PERMANENT_REQUESTS) { consumer.accept(readTagHash(change.key)); }
     }
 
     void addRow(RowKey key) {
@@ -39,7 +39,10 @@ final class ReadSet {
         hasAllRows |= Arrays.compareUnsigned(toKey, RowTables.createPrefixEnd(HeadFilter.createKey(tagPrefix))) > 0;
     }
 
-    void addAllRows() {
+    /** Adds the permanent request records of the hash tag of {@code key}, whether they exist or not. */
+void addPermanentRecords(byte[] key) { addHash(readTagHash(key)); }
+
+void addAllRows() {
         hasAllRows = true;
     }
 
@@ -56,7 +59,9 @@ final class ReadSet {
         return hasAllRows || ((hashBits & 1L << hash) != 0 && Arrays.binarySearch(hashes, 0, hashCount, hash) >= 0);
     }
 
-    private static boolean changesWithItsHead(byte[] key) {
+    private static long readTagHash(byte[] permanentKey) { return permanentKey.length > Long.BYTES ? ByteBuffer.wrap(permanentKey).getLong(1) : 0; }
+
+private static boolean changesWithItsHead(byte[] key) {
         return key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS;
     }
 

@@ -32,7 +32,8 @@ public final class LogCompactor {
     private long savedChangeCount = -1;
     private long requestedReplayIndex;
     private long rebuildIndex = Long.MAX_VALUE;
-    private long saveCount;
+    private long expiredIndex;
+private long saveCount;
     private long lastCurrentNanos;
     private boolean hasFlushed;
     private boolean isSaving;
@@ -77,7 +78,7 @@ public final class LogCompactor {
         boolean isLogReleased = state.hasDamagedShard()
                 && log.getBytesFrom(saved.replayIndex()) - log.getBytesFrom(replayIndex) > replayBytes / 8;
         boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
-        long keptIndex = Math.min(findFirstKeptIndex(log, saved), rebuildIndex);
+        long keptIndex = Math.min(findFirstKeptIndex(log, saved, expiredIndex), rebuildIndex);
         log.discardBefore(Math.min(keptIndex, Math.min(followerIndex, repairIndex)));
         if (!flushReleasedStores(storeId -> state.findShardOf(storeId) != null)) {
             return;
@@ -124,7 +125,10 @@ public final class LogCompactor {
                 log.findIndexBeforeEnd(log.getBudget().getReplayBytes() / 128));
     }
 
-    /** Returns whether {@link #requestFlush} has completed, or cannot because stores are being copied. */
+    /** Makes the next steps delete the committed entries before {@code index} that no other member and no move needs. */
+void expireEntriesBefore(long index) { expiredIndex = index; requestedReplayIndex = Math.max(requestedReplayIndex, index); }
+
+/** Returns whether {@link #requestFlush} has completed, or cannot because stores are being copied. */
     public boolean isFlushComplete() {
         return saved.replayIndex() >= requestedReplayIndex || isSuspended || state.hasDamagedShard();
     }
@@ -199,9 +203,11 @@ public final class LogCompactor {
      * Returns the first index that {@code saved} and its moves need. The primary aborts a move at its own limit. A follower
      * with less space drops the pin alone, and aborts the move only if it becomes the primary.
      */
-    static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved) {
+    static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved) { return findFirstKeptIndex(log, saved, 0); }
+
+private static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved, long expiredIndex) {
         LogBudget budget = log.getBudget();
-        long index = Math.min(saved.replayIndex(), log.findIndexBeforeEnd(budget.getKeptBytes()));
+        long index = Math.min(saved.replayIndex(), Math.max(expiredIndex, log.findIndexBeforeEnd(budget.getKeptBytes())));
         // The margin lets the primary see that the limit is exceeded before it discards the pinned entries.
         long minPinIndex = log.findIndexBeforeEnd(budget.getMovePinBytes() / 4 * 5);
         for (GroupSnapshot.Shard shard : saved.shards()) {
