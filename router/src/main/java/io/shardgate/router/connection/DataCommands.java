@@ -126,7 +126,11 @@ private static final int MAX_COUNTING_SHARD_COUNT = 8;
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }
-            collector.addResult(partIndex, result);
+            if (SessionReplies.revealsNewerState(session, part.shardId(), result, result.reply())) {
+                router.announceFloor(part.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
+            } else {
+                collector.addResult(partIndex, result);
+            }
         });
     }
 
