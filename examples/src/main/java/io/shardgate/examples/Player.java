@@ -20,7 +20,7 @@ public record Player(String id) {
         return getKey("inventory");
     }
 
-    String getKey(String name) {
+    public String getKey(String name) {
         return "{" + id + "}:" + name;
     }
 }

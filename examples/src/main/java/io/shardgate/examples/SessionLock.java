@@ -17,8 +17,8 @@ import java.util.UUID;
 
 /**
  * Lets one game server at a time hold a player's profile in memory. Every save requires the version at which the lock
- * had this owner's ID, so a server that lost the lock cannot overwrite its successor's data. Clocks only decide when a
- * lock may be taken over.
+ * had this owner's ID, so a server that lost the lock cannot overwrite its successor's data. The lock's key expires with
+ * the lease, so no game server's clock matters.
  *
  * <p>Receipts, trades and purchases change the stored gold without the lock. A save therefore adds the change of the gold in
  * memory, and never sets it. Do not apply their results to the profile in memory as well. Not thread-safe.
@@ -27,7 +27,6 @@ public final class SessionLock {
     public static final Duration LEASE_DURATION = Duration.ofSeconds(30);
 
     private static final String OWNER_FIELD = "owner";
-    private static final String EXPIRY_FIELD = "expiryMillis";
 
     /** The gold in memory at the owner's last save. It is stored, because the outcome of that save may be unknown. */
     private static final String SAVED_GOLD_FIELD = "savedGold";
@@ -37,32 +36,33 @@ public final class SessionLock {
     private final Session session;
     private final Player player;
     private final String lockKey;
+    private final Command<Boolean> leaseRenewal;
     private String ownerId = "";
     private String loadedGold = "0";
 
-    public SessionLock(Session session, Player player) {
+    public SessionLock(Session session, Player player) { this(session, player, LEASE_DURATION); }
+
+    public SessionLock(Session session, Player player, Duration leaseDuration) {
         this.session = session;
         this.player = player;
         this.lockKey = player.getKey("lock");
+        this.leaseRenewal = Commands.expireKey(lockKey, leaseDuration);
     }
 
-    /** Takes the lock and returns the profile, or returns nothing if the lease of an owner lasts beyond {@code now}. */
-    public Optional<Map<String, String>> acquireProfile(Instant now) {
+    /** Takes the lock and returns the profile, or returns nothing while the lease of another owner lasts. */
+    public Optional<Map<String, String>> acquireProfile() {
         // With a new ID for each attempt, a delayed attempt cannot make an outdated profile the owner again.
         String newOwnerId = UUID.randomUUID().toString();
-        Command<Map<String, String>> profileRead = Commands.getAllFields(player.getProfileKey());
         TransactionResult result = session.executeCommand(new Transaction()
-                // A missing field counts as 0, so an absent lock has expired.
-                .requireField(lockKey, EXPIRY_FIELD, Comparison.LE, now.toEpochMilli())
-                .addCommand(Commands.deleteKeys(lockKey))
+                .requireFieldMissing(lockKey, OWNER_FIELD)
                 .addCommand(Commands.setField(lockKey, OWNER_FIELD, newOwnerId))
-                .addCommand(createLease(now))
-                .addCommand(profileRead)
+                .addCommand(leaseRenewal)
                 .buildCommand());
         if (!result.isApplied()) {
             return Optional.empty();
         }
-        Map<String, String> profile = result.getResult(profileRead);
+        // This is a separate read, because the reply of a write is logged and stored.
+        Map<String, String> profile = session.executeCommand(Commands.getAllFields(player.getProfileKey()));
         ownerId = newOwnerId;
         loadedGold = profile.getOrDefault(GOLD_FIELD, "0");
         return Optional.of(profile);
@@ -72,7 +72,7 @@ public final class SessionLock {
      * Writes {@code fields} and renews the lease. After an exception, save again. After false, nothing was saved and the
      * lock is lost: discard the profile in memory. That also happens if it spent gold that a trade or purchase has taken.
      */
-    public boolean saveProfile(Map<String, String> fields, Instant now) {
+    public boolean saveProfile(Map<String, String> fields) {
         while (true) {
             Command<Long> versionRead = Commands.getKeyVersion(lockKey);
             Command<Map<String, String>> lockRead = Commands.getAllFields(lockKey);
@@ -89,7 +89,7 @@ public final class SessionLock {
             Transaction save = new Transaction().requireVersion(lockKey, snapshot.getResult(versionRead));
             addChanges(save, fields, Long.parseLong(lock.getOrDefault(SAVED_GOLD_FIELD, loadedGold)));
             TransactionResult result =
-                    session.executeCommand(save.addCommand(createLease(now)).buildCommand());
+                    session.executeCommand(save.addCommand(leaseRenewal).buildCommand());
             if (result.isApplied()) {
                 return true;
             }
@@ -122,10 +122,5 @@ public final class SessionLock {
         if (!otherFields.isEmpty()) {
             save.addCommand(Commands.setFields(profileKey, otherFields));
         }
-    }
-
-    private Command<Long> createLease(Instant now) {
-        return Commands.setField(
-                lockKey, EXPIRY_FIELD, Long.toString(now.plus(LEASE_DURATION).toEpochMilli()));
     }
 }

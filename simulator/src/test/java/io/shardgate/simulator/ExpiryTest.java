@@ -1,5 +1,8 @@
 package io.shardgate.simulator;
 
+import java.util.stream.Stream;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.Slots;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,7 +149,26 @@ class ExpiryTest {
         assertThat(Long.parseLong(scenario.runCommand("TTL", key).getText())).isBetween(3_500L, 3_600L);
     }
 
-    private void createKeys(int keyCount, int lifetimeMillis) {
+    @Test
+void erasureRemovesEveryEarlierReplyOfConcurrentWrites() {
+ String hashTag = new String(Slots.getHashTag(key.getBytes(UTF_8)), UTF_8);
+ for (int round = 0; round < 30; round++) {
+  scenario.runCommand("SET", key, "secret");
+  List<List<String>> commands = new ArrayList<>();
+  for (int index = 0; index < 6; index++) {
+   String requestId = new String(RequestIds.generateUuidV7(scenario.router.getWallClockMillis(), scenario.context.random()), UTF_8);
+   commands.add(List.of("SESSION", "NEW", "REQID", (index % 2 == 0 ? "" : "receipt:") + requestId, "GETEX", key));
+  }
+  List<Reply> replies = new ArrayList<>();
+  Stream.concat(commands.stream(), Stream.of(List.of("ERASETAG", hashTag))).forEach(command -> scenario.context.scheduler().scheduleAction(scenario.context.random().nextLong(1_000_000), () -> RouterConnection.sendSingleCommand(scenario.router, command, replies::add)));
+  scenario.runUntil(() -> replies.size() == commands.size() + 1);
+
+  assertThat(replies).noneMatch(Reply::isError);
+  commands.forEach(command -> assertThat(scenario.runCommand(command.toArray(String[]::new)).toString()).doesNotContain("secret"));
+ }
+}
+
+private void createKeys(int keyCount, int lifetimeMillis) {
         String steps = IntStream.range(0, keyCount)
                 .mapToObj(index -> " 5 SET " + key + index + " value PX " + lifetimeMillis)
                 .collect(Collectors.joining());

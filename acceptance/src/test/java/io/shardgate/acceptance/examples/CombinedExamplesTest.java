@@ -51,7 +51,7 @@ class CombinedExamplesTest {
     private final Set<String> receiptIds = ConcurrentHashMap.newKeySet();
     private final Set<String> paidOrderIds = ConcurrentHashMap.newKeySet();
     private final Queue<Consumer<Session>> interruptedOperations = new ConcurrentLinkedQueue<>();
-    private final AtomicLong clockSeconds = new AtomicLong();
+    private final AtomicLong lockCount = new AtomicLong();
 
     @Test
     void conservesGoldAndItemsThroughCrashes() {
@@ -132,15 +132,15 @@ class CombinedExamplesTest {
     }
 
     private void playWithLock(Session session, Player player, long goldChange) {
-        // The clock advances fast, so that leases expire under their owners.
-        Instant now = Instant.ofEpochSecond(clockSeconds.addAndGet(20));
-        SessionLock lock = new SessionLock(session, player);
-        lock.acquireProfile(now).ifPresent(profile -> {
+        // Most attempts end the current lease, so that leases expire under their owners.
+if (lockCount.incrementAndGet() % 4 != 0) { session.executeCommand(Commands.expireKey(player.getKey("lock"), Duration.ofMillis(1))); }
+SessionLock lock = new SessionLock(session, player);
+        lock.acquireProfile().ifPresent(profile -> {
             for (int saveIndex = 0; saveIndex < 2; saveIndex++) {
                 for (String field : List.of(Player.GOLD_FIELD, EARNED_FIELD)) {
                     profile.put(field, Long.toString(Long.parseLong(profile.getOrDefault(field, "0")) + goldChange));
                 }
-                if (!lock.saveProfile(profile, now)) {
+                if (!lock.saveProfile(profile)) {
                     return;
                 }
             }

@@ -1,6 +1,8 @@
 package io.shardgate.acceptance.examples;
 
-import static io.shardgate.examples.SessionLock.LEASE_DURATION;
+import io.shardgate.examples.Mailbox;
+import io.shardgate.examples.DailyReward;
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,7 +44,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ExamplesTest {
     private static final int SERVER_COUNT = 12;
     private static final String ITEM = "long sword";
-    private static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+    private static final Duration LEASE_DURATION = Duration.ofHours(1);
 
     private static ShardgateClient client;
     private static int playerCount;
@@ -109,10 +111,38 @@ class ExamplesTest {
     }
 
     @Test
-    void grantsLockToOneServer() {
+void grantsOneDailyRewardAndRepeatsItsResult() {
+ Player player = createPlayer(0, 0, 0);
+ Session session = client.createSession();
+ assertThat(runConcurrently(server -> DailyReward.claimReward(server, player, 50, "claim " + UUID.randomUUID()))).containsOnlyOnce(OptionalLong.of(50));
+ assertThat(DailyReward.getRemainingCooldown(session, player)).isGreaterThan(Duration.ofHours(23));
+
+ session.executeCommand(Commands.expireKey(player.getKey("dailyReward"), Duration.ZERO));
+
+ assertThat(runConcurrently(server -> DailyReward.claimReward(server, player, 50, "repeated claim"))).containsOnly(OptionalLong.of(100));
+ assertPlayer(player, 100, 0);
+}
+
+@Test
+void mailIsBoundedAndClaimedOnce() {
+ Player player = createPlayer(0, 0, 0);
+ Session session = client.createSession();
+ for (int index = 0; index <= Mailbox.CAPACITY; index++) { assertThat(Mailbox.sendMail(session, player, "mail " + index, 5)).isEqualTo(index < Mailbox.CAPACITY); }
+
+ assertThat(Mailbox.claimMail(session, player, "mail 0", 500)).isFalse();
+ assertThat(runConcurrently(server -> Mailbox.claimMail(server, player, "mail 0", 5))).containsOnlyOnce(true);
+ assertThat(Mailbox.sendMail(session, player, "mail 0", 5)).isTrue();
+
+ assertThat(Mailbox.listMail(session, player)).hasSize(Mailbox.CAPACITY - 1).doesNotContainKey("mail 0");
+ assertThat(session.executeCommand(Commands.getDeadline(player.getKey("mail")))).isPresent();
+ assertPlayer(player, 5, 0);
+}
+
+@Test
+void grantsLockToOneServer() {
         Player player = createPlayer(0, 10, 0);
 
-        assertThat(runConcurrently(session -> new SessionLock(session, player).acquireProfile(START_TIME)))
+        assertThat(runConcurrently(session -> new SessionLock(session, player, LEASE_DURATION).acquireProfile()))
                 .filteredOn(Optional::isPresent)
                 .containsExactly(Optional.of(Map.of("gold", "10")));
     }
@@ -120,21 +150,25 @@ class ExamplesTest {
     @Test
     void refusesSaveOfFormerLockOwner() {
         Player player = createPlayer(0, 10, 0);
-        SessionLock first = new SessionLock(client.createSession(), player);
-        SessionLock second = new SessionLock(client.createSession(), player);
-        Instant saveTime = START_TIME.plusSeconds(5);
-        Instant expiryTime = saveTime.plus(LEASE_DURATION);
-        assertThat(first.acquireProfile(START_TIME)).isPresent();
-        assertThat(first.saveProfile(Map.of("gold", "20"), saveTime)).isTrue();
-        assertThat(second.acquireProfile(expiryTime.minusMillis(1))).isEmpty();
+        SessionLock first = new SessionLock(client.createSession(), player, LEASE_DURATION);
+        SessionLock second = new SessionLock(client.createSession(), player, LEASE_DURATION);
+        Session session = client.createSession();
+        String lockKey = player.getKey("lock");
+        assertThat(first.acquireProfile()).isPresent();
+        assertThat(session.executeCommand(Commands.persistKey(lockKey))).as("the lock had a lease").isTrue();
+        assertThat(first.saveProfile(Map.of("gold", "20"))).isTrue();
+        assertThat(session.executeCommand(Commands.getRemainingTime(lockKey).withFreshRead()).orElseThrow()).isGreaterThan(LEASE_DURATION.dividedBy(2));
+        assertThat(second.acquireProfile()).isEmpty();
 
-        assertThat(second.acquireProfile(expiryTime)).contains(Map.of("gold", "20"));
-        assertThat(second.saveProfile(Map.of("gold", "30"), expiryTime)).isTrue();
+        session.executeCommand(Commands.expireKey(lockKey, Duration.ofMillis(1)));
+        await().atMost(ClusterFixture.WAIT_TIMEOUT).until(() -> !session.executeCommand(Commands.hasKey(lockKey)));
+        assertThat(second.acquireProfile()).contains(Map.of("gold", "20"));
+        assertThat(second.saveProfile(Map.of("gold", "30"))).isTrue();
 
-        assertThat(first.saveProfile(Map.of("gold", "21"), saveTime)).isFalse();
+        assertThat(first.saveProfile(Map.of("gold", "21"))).isFalse();
         assertThat(first.releaseLock()).isFalse();
         assertThat(second.releaseLock()).isTrue();
-        assertThat(first.acquireProfile(saveTime)).contains(Map.of("gold", "30"));
+        assertThat(first.acquireProfile()).contains(Map.of("gold", "30"));
     }
 
     @ParameterizedTest
@@ -294,15 +328,15 @@ class ExamplesTest {
     void saveKeepsTheGoldOfReceiptsTradesAndPurchases() {
         Trade trade = createTrade(100, 1);
         Player player = trade.seller();
-        SessionLock lock = new SessionLock(client.createSession(), player);
-        assertThat(lock.acquireProfile(START_TIME)).contains(Map.of("gold", "0"));
+        SessionLock lock = new SessionLock(client.createSession(), player, LEASE_DURATION);
+        assertThat(lock.acquireProfile()).contains(Map.of("gold", "0"));
 
         Receipts.grantReceipt(client.createSession(), player, "receipt of " + player.id(), 500);
         trade.executeTrade(client.createSession());
         Purchases.buyItem(client.createSession(), player, ITEM, 30);
-        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "2"), START_TIME))
+        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "2")))
                 .isTrue();
-        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "3"), START_TIME))
+        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "3")))
                 .isTrue();
 
         assertPlayer(player, 500 + 100 - 30 + 7, 1);
@@ -311,13 +345,13 @@ class ExamplesTest {
     @Test
     void saveCannotSpendGoldThatAPurchaseTook() {
         Player player = createPlayer(0, 100, 0);
-        SessionLock lock = new SessionLock(client.createSession(), player);
-        assertThat(lock.acquireProfile(START_TIME)).isPresent();
+        SessionLock lock = new SessionLock(client.createSession(), player, LEASE_DURATION);
+        assertThat(lock.acquireProfile()).isPresent();
         Purchases.buyItem(client.createSession(), player, ITEM, 100);
 
-        assertThat(lock.saveProfile(Map.of("gold", "0", "level", "2"), START_TIME))
+        assertThat(lock.saveProfile(Map.of("gold", "0", "level", "2")))
                 .isFalse();
-        assertThat(lock.acquireProfile(START_TIME)).contains(Map.of("gold", "0"));
+        assertThat(lock.acquireProfile()).contains(Map.of("gold", "0"));
     }
 
     private static List<Player> createPlayers(long gold) {

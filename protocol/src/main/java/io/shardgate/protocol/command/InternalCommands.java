@@ -1,5 +1,6 @@
 package io.shardgate.protocol.command;
 
+import io.shardgate.protocol.ErrorCode;
 import io.shardgate.protocol.SlotRange;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -85,9 +86,8 @@ public final class InternalCommands {
      * too far in the future is not recorded, and may be accepted later.
      */
     public static boolean isCancellationFinal(byte[] reply) {
-        return reply[0] != '-'
-                || Stream.of(RequestIds.REUSED_ERROR_PREFIX, RequestIds.EXPIRED_ERROR_PREFIX)
-                        .anyMatch(prefix -> RespValues.hasPrefix(reply, ("-" + prefix).getBytes(US_ASCII)));
+        ErrorCode code = ErrorCode.findCode(reply);
+return code == null || code == ErrorCode.REQUEST_ID_REUSED || code == ErrorCode.REQUEST_ID_EXPIRED;
     }
 
     /** {@code arguments} holds the steps that precede {@code commands}. */

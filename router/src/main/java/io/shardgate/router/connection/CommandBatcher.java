@@ -1,5 +1,8 @@
 package io.shardgate.router.connection;
 
+import java.util.Set;
+import java.util.EnumSet;
+import io.shardgate.protocol.ErrorCode;
 import io.shardgate.protocol.command.RandomFieldOptions;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
@@ -22,9 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends consecutive commands of one connection that wait on the same slot in one round trip. */
 final class CommandBatcher {
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
-    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED")
-            .map(prefix -> prefix.getBytes(StandardCharsets.US_ASCII))
-            .toList();
+    private static final Set<ErrorCode> UNBATCH_CODES = EnumSet.of(ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED);
 
     private static final int MAX_BATCHED_STEP_COUNT = 64;
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
@@ -103,7 +104,7 @@ final class CommandBatcher {
             resultListener.accept(
                     result, router.getPools().getPoolOfShard(shardId).getClusterSlot(exec.slot()));
             if (result.status() == CallResult.Status.NOSPACE
-                    || UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
+                    || UNBATCH_CODES.contains(ErrorCode.findCode(result.reply()))) {
                 pipeline.cancelBatch(batch);
                 return;
             }

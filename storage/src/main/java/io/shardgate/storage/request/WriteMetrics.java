@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.protocol.ErrorCode;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.Metrics;
@@ -46,10 +47,8 @@ record WriteMetrics(
 
     /** Counts {@code reply} if it refuses the time in a request ID. */
     void countTimeRefusal(byte[] reply) {
-        String errorText = RequestIds.findTimeRefusal(reply);
-        if (errorText != null) {
-            (errorText.startsWith(RequestIds.EXPIRED_ERROR_PREFIX) ? expiredIdCounter : futureIdCounter).accept(1);
-        }
+        ErrorCode code = ErrorCode.findCode(reply);
+if (code == ErrorCode.REQUEST_ID_EXPIRED) { expiredIdCounter.accept(1); } else if (code == ErrorCode.REQUEST_ID_IN_FUTURE) { futureIdCounter.accept(1); }
     }
 
     private static LongConsumer createRefusedIdCounter(Metrics metrics, String reason) {
