@@ -1,7 +1,8 @@
 package io.shardgate.commands.execution;
 
+import io.shardgate.commands.keyspace.SipHash;
 import java.util.function.Consumer;
-import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.Collections;
 import java.util.TreeSet;
 import java.util.Set;
@@ -35,7 +36,8 @@ final class RandomFields {
         } else if (count == 0) {
             reply.writeValue(null);
         }
-        SplittableRandom random = new SplittableRandom(randomSeed);
+        long[] counter = {SipHash.computeHash(randomSeed, arguments[0])};
+RandomGenerator random = () -> SipHash.computeHash(counter[0]++, arguments[0]);
         Consumer<Candidate> output = field -> {
             if (options.hasValues()) {
                 reply.getWriter().writeArrayHeader(2);
@@ -58,7 +60,7 @@ final class RandomFields {
         }
     }
 
-    private static void sampleFields(StoredHash hash, long count, boolean isDistinct, SplittableRandom random, Consumer<Candidate> output) {
+    private static void sampleFields(StoredHash hash, long count, boolean isDistinct, RandomGenerator random, Consumer<Candidate> output) {
         Set<byte[]> names = new TreeSet<>(Arrays::compareUnsigned);
         for (long sampledCount = 0; sampledCount < count; ) {
             List<Candidate> window = new ArrayList<>();
