@@ -22,9 +22,10 @@ import java.util.List;
 public final class TagContent {
     private TagContent() {}
 
-    /** Returns the whole value of each key. */
+    /** Returns the whole value of each key, without the writes of unresolved intents. */
     public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
+keyspace.ignoreLocksAfter(0);
 return KeyScan.listTagKeys(keyspace, hashTag).stream().map(key -> readValue(keyspace, keyspace.loadKey(key))).toList();
     }
 

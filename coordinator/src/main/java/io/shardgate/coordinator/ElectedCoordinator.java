@@ -50,6 +50,7 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
@@ -62,6 +63,7 @@ import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.TimingMessage.TimingReport;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.LogPosition;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -201,6 +203,7 @@ final class ElectedCoordinator {
                 outages.addRouter(sender, request.maxFormatLevel());
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
+            case TransactionReport report -> statusBuilder.handleTransactionReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))
@@ -282,16 +285,18 @@ final class ElectedCoordinator {
         admission.repairCluster(node);
         Group group = admission.admitNode(node);
         boolean needsShardReports = false;
+        LogPosition shardBase = null;
         if (group != null) {
             formatLevels.handleMemberHeartbeat(node);
             poolReplicator.handleMemberHeartbeat(group, node);
             supervisors.getSupervisor(group).handleHeartbeat(node);
             if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);
+                shardBase = group.getShardBase();
                 recoveries.appointmentRepair.handlePrimaryHeartbeat(group, node);
             }
         }
-        registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds());
+        registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds(), shardBase);
     }
 
     private void handleAlert(Peer sender, PrimaryAlert alert) {

@@ -1,5 +1,12 @@
 package io.shardgate.simulator;
 
+import java.io.IOException;
+import io.shardgate.simulator.check.ConvergenceChecker;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.simulator.archive.SimulatedArchive;
+import io.shardgate.core.topology.RestoreSource;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import java.util.stream.Stream;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.Slots;
@@ -150,6 +157,26 @@ class ExpiryTest {
     }
 
     @Test
+void restoredClusterKeepsAndSweepsDeadlines() throws IOException {
+ String deadline = Long.toString(scenario.router.getWallClockMillis() + 60_000);
+ scenario.runCommand("SET", key + "Checkpointed", "value", "PXAT", deadline);
+ ArchiveFixture backup = new ArchiveFixture(scenario);
+ scenario.runCommand("SET", key, "value", "PXAT", deadline);
+ backup.waitForRestorePoint();
+ Scenario target = new Scenario(2, ClusterSettings.createDefault(1, 2, 1));
+ target.cluster.getArchive().getObjects().putAll(scenario.cluster.getArchive().getObjects());
+ RestoreSource source = new RestoreSource(SimulatedArchive.URL, backup.archive.clusterId(), backup.archive.listPoints().getLast().formatName());
+
+ target.cluster.runCommand(new AdminCommand.RestoreArchive(source, List.of()), AdminResult.Done.class);
+ ConvergenceChecker.waitUntilConverged(target.cluster);
+
+ assertThat(target.runCommand("PEXPIRETIME", key).getText()).isEqualTo(deadline);
+ assertThat(target.runCommand("DBSIZE").getText()).isEqualTo("2");
+ target.runForMillis(65_000);
+ assertThat(target.runCommand("DBSIZE").getText()).isEqualTo("0");
+}
+
+@Test
 void erasureRemovesEveryEarlierReplyOfConcurrentWrites() {
  String hashTag = new String(Slots.getHashTag(key.getBytes(UTF_8)), UTF_8);
  for (int round = 0; round < 30; round++) {

@@ -230,6 +230,7 @@ this.logRotation = new LogRotation(context, data);
         switch (message) {
             case HeartbeatAck ack -> {
                 isLagging = ack.isLagging();
+                reporter.setShardBase(ack.shardBase());
                 if (ack.contestedShardIds() != null) {
                     data.member().setContestedShardIds(ack.contestedShardIds());
                 }
@@ -394,6 +395,7 @@ unusedStores.handleTick();
         for (ShardState shard : data.state().listShards()) {
             if (shard.getShardId() % TickTimer.STEPS_PER_SECOND == step) {
                 requests.freeUnusedRows(shard);
+                requests.createTransactionReport(shard).ifPresent(coordinator::sendMessage);
             }
         }
         // The primary samples these counts once a second, and would otherwise see no report in one sample and two in

@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.operations;
 
+import redis.clients.jedis.params.SetParams;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.operations.ContinuousBackupCommandTest.waitForRestorePoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -24,7 +25,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class PlayerHistoryTest {
-    private static final String TAG = "@eu:ann";
+    private static final long DEADLINE_MILLIS = 9_000_000_000_000L;
+private static final String TAG = "@eu:ann";
     private static final String INVENTORY_KEY = "{@eu:ann}:inventory";
     private static final byte[] SAVE_KEY = "save:{@eu:ann}".getBytes(UTF_8);
 
@@ -41,7 +43,7 @@ class PlayerHistoryTest {
             jedis.hset(INVENTORY_KEY, inventory);
             cluster.runCommand("backup", "start", "--to", url, "--interval", "500ms")
                     .assertSuccess();
-            jedis.set(SAVE_KEY, savedGame);
+            jedis.set(SAVE_KEY, savedGame, SetParams.setParams().pxAt(DEADLINE_MILLIS));
             jedis.hset(INVENTORY_KEY, "sword", "1");
             inventory.put("sword", "1");
             Instant time = waitForRestorePoint(cluster);
@@ -89,6 +91,8 @@ class PlayerHistoryTest {
             }
             assertThat(jedis.hgetAll(INVENTORY_KEY)).isEqualTo(inventory);
             assertThat(jedis.get(SAVE_KEY)).isEqualTo(savedGame);
+assertThat(jedis.pexpireTime(SAVE_KEY)).isEqualTo(DEADLINE_MILLIS);
+assertThat(lines).anyMatch(line -> line.at("/changes/0/deadlineMillis").asLong(0) == DEADLINE_MILLIS);
             assertThat(jedis.get("later:{@eu:ann}")).isNull();
             assertThat(jedis.get("{@eu:bob}:sword")).isEqualTo("1");
         }

@@ -73,13 +73,14 @@ case HRANDFIELD -> {
  long randomSeed = getSavedKeyspace().getContext().randomSeed() + reply.getSize();
  RandomFields.executeCommand(command.arguments(), loadHash(command.arguments()[1]), randomSeed, reply);
 }
-case ERASETAG -> reply.writeInteger(TagErasure.eraseTag(getSavedKeyspace(), command.arguments()[1]));
-            case DEL, UNLINK, MEMORY, SHARDCOUNT, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN, SHARDWATCH, SHARDEXPIRE ->
+case DEL, UNLINK, MEMORY, SHARDCOUNT, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN, SHARDWATCH, SHARDEXPIRE ->
                 scannedKeyCount += KeyCommands.executeCommand(command, getSavedKeyspace(), reply);
             case TXN -> executeTxn(command.steps());
             case SHARDEXEC -> executeQueuedCommands(command.steps());
-            case REQUIRE, REQUIREVERSION, REQUIRELEN, REQUIREVALUE, DBSIZE, WATCHED, REQUESTID, SHARDPOOLS, GETREPLY, CANCELREQUEST ->
+            case REQUIRE, REQUIREVERSION, REQUIRELEN, REQUIREVALUE, DBSIZE, ERASETAG, WATCHED, REQUESTID, SHARDPOOLS, GETREPLY, CANCELREQUEST ->
                 throw new CommandException("ERR " + type + " is not valid at this position");
+            case TXNPREPARE, TXNDECIDE, TXNQUERY, TXNRESOLVE, TXNFORGET ->
+                throw new IllegalArgumentException("type=" + type + " needs a CommitExecution");
         }
         reply.checkSize(0);
     }

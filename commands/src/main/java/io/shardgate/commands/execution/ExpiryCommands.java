@@ -56,16 +56,8 @@ final class ExpiryCommands {
         if (time == null) {
             return KeyHead.NO_DEADLINE;
         }
-        checkFormatLevel(keyspace, "expiry");
+        keyspace.getContext().checkFormatLevel("expiry");
         return time.computeDeadline(keyspace.getContext().deadlineBaseMillis());
-    }
-
-    /** A member of an earlier release could not read the rows of {@code feature}. */
-    static void checkFormatLevel(Keyspace keyspace, String feature) {
-        if (!keyspace.getContext().hasTime()) {
-            throw new CommandException("ERR " + feature + " needs format level " + FormatLevels.EXPIRY
-                    + "; run shardgate cluster upgrade");
-        }
     }
 
     private static long readDeadline(CommandType type, Keyspace keyspace, KeyEntry entry) {

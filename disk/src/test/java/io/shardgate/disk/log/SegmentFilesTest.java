@@ -1,5 +1,7 @@
 package io.shardgate.disk.log;
 
+import java.time.Duration;
+import io.shardgate.disk.DiskFixtures;
 import static io.shardgate.disk.DiskFixtures.invertByte;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -173,4 +175,16 @@ class SegmentFilesTest extends LogTestBase {
         @Override
         void syncFile(FileChannel channel) {}
     }
+
+@Test
+void rotationDeletesTheFilesThatWaitForReuse() throws IOException {
+ SegmentedLog log = fixture.openLog();
+ fixture.fillSegments(6);
+ log.discardBefore(log.getLastIndex());
+ await().atMost(Duration.ofMinutes(2)).until(() -> !DiskFixtures.listFiles(fixture.getDirectory(), ".free").isEmpty());
+
+ log.rotateFiles();
+
+ await().atMost(Duration.ofMinutes(2)).until(() -> DiskFixtures.listFiles(fixture.getDirectory(), ".free").isEmpty());
+}
 }

@@ -143,7 +143,7 @@ public static DataCommand createCount(SlotRange slots) {
         return type.name().getBytes(US_ASCII);
     }
 
-    private static void addStep(List<byte[]> arguments, byte[]... stepArguments) {
+    static void addStep(List<byte[]> arguments, byte[]... stepArguments) {
         arguments.add(Arguments.formatInteger(stepArguments.length));
         Collections.addAll(arguments, stepArguments);
     }

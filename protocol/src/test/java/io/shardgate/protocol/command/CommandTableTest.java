@@ -36,7 +36,7 @@ class CommandTableTest {
             SCAN 18446744073709551616 | ERR invalid cursor
             SCAN 0 COUNT 0 | ERR syntax error
             DEL a b | CROSSSLOT
-            TXN 2 GET a 2 GET b | CROSSSLOT
+            TXN 2 GET a 4 SCAN 0 MATCH {b}* | CROSSSLOT
             TXN 3 MGET a b | CROSSSLOT
             TXN 2 SCAN 0 | CROSSSLOT
             TXN 2 GET k 3 GET k | ERR TXN step 1: argument count '3'
