@@ -169,6 +169,8 @@ void restoredClusterKeepsAndSweepsDeadlines() throws IOException {
 
  target.cluster.runCommand(new AdminCommand.RestoreArchive(source, List.of()), AdminResult.Done.class);
  ConvergenceChecker.waitUntilConverged(target.cluster);
+// A router closes its connections when it adopts the new cluster ID.
+target.retryUntilSuccess(callback -> RouterConnection.sendSingleCommand(target.router, List.of("TYPE", key), callback));
 
  assertThat(target.runCommand("PEXPIRETIME", key).getText()).isEqualTo(deadline);
  assertThat(target.runCommand("DBSIZE").getText()).isEqualTo("2");
