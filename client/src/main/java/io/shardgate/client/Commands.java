@@ -1,17 +1,17 @@
 package io.shardgate.client;
 
-import java.time.Instant;
-import java.time.Duration;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.protocol.RespReplyParser;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,78 +207,133 @@ public final class Commands {
     }
 
     /** {@code SET PX}; the result is always true. */
-public static Command<Boolean> setValue(String key, String value, Duration lifetime) { return createCommand(Commands::readPresence, "SET", key, value, "PX", formatMillis(lifetime)); }
+    public static Command<Boolean> setValue(String key, String value, Duration lifetime) {
+        return createCommand(Commands::readPresence, "SET", key, value, "PX", formatMillis(lifetime));
+    }
 
-/** {@code SET NX PX}; the result is whether the value was set. */
-public static Command<Boolean> setValueIfMissing(String key, String value, Duration lifetime) { return createCommand(Commands::readPresence, "SET", key, value, "NX", "PX", formatMillis(lifetime)); }
+    /** {@code SET NX PX}; the result is whether the value was set. */
+    public static Command<Boolean> setValueIfMissing(String key, String value, Duration lifetime) {
+        return createCommand(Commands::readPresence, "SET", key, value, "NX", "PX", formatMillis(lifetime));
+    }
 
-/** {@code SET IFEQ KEEPTTL}; the result is whether the value was set. */
-public static Command<Boolean> setValueIfEqual(String key, String value, String expectedValue) { return createCommand(Commands::readPresence, "SET", key, value, "IFEQ", expectedValue, "KEEPTTL"); }
+    /** {@code SET IFEQ KEEPTTL}; the result is whether the value was set. */
+    public static Command<Boolean> setValueIfEqual(String key, String value, String expectedValue) {
+        return createCommand(Commands::readPresence, "SET", key, value, "IFEQ", expectedValue, "KEEPTTL");
+    }
 
-/** {@code SET IFEQ PX}, which renews a lease; the result is whether the value was set. */
-public static Command<Boolean> setValueIfEqual(String key, String value, String expectedValue, Duration lifetime) { return createCommand(Commands::readPresence, "SET", key, value, "IFEQ", expectedValue, "PX", formatMillis(lifetime)); }
+    /** {@code SET IFEQ PX}, which renews a lease; the result is whether the value was set. */
+    public static Command<Boolean> setValueIfEqual(String key, String value, String expectedValue, Duration lifetime) {
+        return createCommand(
+                Commands::readPresence, "SET", key, value, "IFEQ", expectedValue, "PX", formatMillis(lifetime));
+    }
 
-/** {@code MSET}; the result is always true. */
-public static Command<Boolean> setValues(Map<String, String> values) { return createCommand(Commands::readPresence, concatenateArguments(listPairs(values), "MSET")); }
+    /** {@code MSET}; the result is always true. */
+    public static Command<Boolean> setValues(Map<String, String> values) {
+        return createCommand(Commands::readPresence, concatenateArguments(listPairs(values), "MSET"));
+    }
 
-/** {@code MSETEX PX}; the result is always true. */
-public static Command<Boolean> setValues(Map<String, String> values, Duration lifetime) { return createCommand(Commands::readBoolean, concatenateArguments(listPairs(values, "PX", formatMillis(lifetime)), "MSETEX", Integer.toString(values.size()))); }
+    /** {@code MSETEX PX}; the result is always true. */
+    public static Command<Boolean> setValues(Map<String, String> values, Duration lifetime) {
+        return createCommand(
+                Commands::readBoolean,
+                concatenateArguments(
+                        listPairs(values, "PX", formatMillis(lifetime)), "MSETEX", Integer.toString(values.size())));
+    }
 
-/** {@code MSETNX}; the result is whether all values were set, and otherwise none was. */
-public static Command<Boolean> setValuesIfMissing(Map<String, String> values) { return createCommand(Commands::readBoolean, concatenateArguments(listPairs(values), "MSETNX")); }
+    /** {@code MSETNX}; the result is whether all values were set, and otherwise none was. */
+    public static Command<Boolean> setValuesIfMissing(Map<String, String> values) {
+        return createCommand(Commands::readBoolean, concatenateArguments(listPairs(values), "MSETNX"));
+    }
 
-/** {@code GETSET}; the result is the previous value. */
-public static Command<Optional<String>> getAndSetValue(String key, String value) { return createCommand(Commands::readOptionalString, "GETSET", key, value); }
+    /** {@code GETSET}; the result is the previous value. */
+    public static Command<Optional<String>> getAndSetValue(String key, String value) {
+        return createCommand(Commands::readOptionalString, "GETSET", key, value);
+    }
 
-/** {@code GETDEL}. */
-public static Command<Optional<String>> getAndDeleteValue(String key) { return createCommand(Commands::readOptionalString, "GETDEL", key); }
+    /** {@code GETDEL}. */
+    public static Command<Optional<String>> getAndDeleteValue(String key) {
+        return createCommand(Commands::readOptionalString, "GETDEL", key);
+    }
 
-/** {@code GETEX PX}. */
-public static Command<Optional<String>> getAndExpireValue(String key, Duration lifetime) { return createCommand(Commands::readOptionalString, "GETEX", key, "PX", formatMillis(lifetime)); }
+    /** {@code GETEX PX}. */
+    public static Command<Optional<String>> getAndExpireValue(String key, Duration lifetime) {
+        return createCommand(Commands::readOptionalString, "GETEX", key, "PX", formatMillis(lifetime));
+    }
 
-/** {@code DELIFEQ}; the result is whether the key was deleted. */
-public static Command<Boolean> deleteKeyIfEqual(String key, String value) { return createCommand(Commands::readBoolean, "DELIFEQ", key, value); }
+    /** {@code DELIFEQ}; the result is whether the key was deleted. */
+    public static Command<Boolean> deleteKeyIfEqual(String key, String value) {
+        return createCommand(Commands::readBoolean, "DELIFEQ", key, value);
+    }
 
-/** {@code STRLEN}, in bytes. */
-public static Command<Long> getValueLength(String key) { return createCommand(RespReplyParser::readInteger, "STRLEN", key); }
+    /** {@code STRLEN}, in bytes. */
+    public static Command<Long> getValueLength(String key) {
+        return createCommand(RespReplyParser::readInteger, "STRLEN", key);
+    }
 
-/** {@code INCRBYFLOAT}; the result is the new value. */
-public static Command<Double> incrementFloatValue(String key, double increment) { return createCommand(Commands::readDouble, "INCRBYFLOAT", key, Double.toString(increment)); }
+    /** {@code INCRBYFLOAT}; the result is the new value. */
+    public static Command<Double> incrementFloatValue(String key, double increment) {
+        return createCommand(Commands::readDouble, "INCRBYFLOAT", key, Double.toString(increment));
+    }
 
-/** {@code HSTRLEN}, in bytes. */
-public static Command<Long> getFieldLength(String key, String field) { return createCommand(RespReplyParser::readInteger, "HSTRLEN", key, field); }
+    /** {@code HSTRLEN}, in bytes. */
+    public static Command<Long> getFieldLength(String key, String field) {
+        return createCommand(RespReplyParser::readInteger, "HSTRLEN", key, field);
+    }
 
-/** {@code HGETDEL}. */
-public static Command<List<Optional<String>>> getAndDeleteFields(String key, String... fields) { return createCommand(reply -> readList(reply, Commands::readOptionalString), concatenateArguments(fields, "HGETDEL", key, "FIELDS", Integer.toString(fields.length))); }
+    /** {@code HGETDEL}. */
+    public static Command<List<Optional<String>>> getAndDeleteFields(String key, String... fields) {
+        return createCommand(
+                reply -> readList(reply, Commands::readOptionalString),
+                concatenateArguments(fields, "HGETDEL", key, "FIELDS", Integer.toString(fields.length)));
+    }
 
-/** {@code HRANDFIELD}. A negative {@code count} allows repetitions. */
-public static Command<List<String>> sampleFieldNames(String key, int count) { return createCommand(Commands::readStrings, "HRANDFIELD", key, Integer.toString(count)); }
+    /** {@code HRANDFIELD}. A negative {@code count} allows repetitions. */
+    public static Command<List<String>> sampleFieldNames(String key, int count) {
+        return createCommand(Commands::readStrings, "HRANDFIELD", key, Integer.toString(count));
+    }
 
-/** {@code HINCRBYFLOAT}; the result is the new value. */
-public static Command<Double> incrementFloatField(String key, String field, double increment) { return createCommand(Commands::readDouble, "HINCRBYFLOAT", key, field, Double.toString(increment)); }
+    /** {@code HINCRBYFLOAT}; the result is the new value. */
+    public static Command<Double> incrementFloatField(String key, String field, double increment) {
+        return createCommand(Commands::readDouble, "HINCRBYFLOAT", key, field, Double.toString(increment));
+    }
 
-/** {@code PEXPIRE}; the result is whether the key existed. */
-public static Command<Boolean> expireKey(String key, Duration lifetime) { return createCommand(Commands::readBoolean, "PEXPIRE", key, formatMillis(lifetime)); }
+    /** {@code PEXPIRE}; the result is whether the key existed. */
+    public static Command<Boolean> expireKey(String key, Duration lifetime) {
+        return createCommand(Commands::readBoolean, "PEXPIRE", key, formatMillis(lifetime));
+    }
 
-/** {@code PEXPIREAT}; the result is whether the key existed. */
-public static Command<Boolean> expireKeyAt(String key, Instant deadline) { return createCommand(Commands::readBoolean, "PEXPIREAT", key, Long.toString(deadline.toEpochMilli())); }
+    /** {@code PEXPIREAT}; the result is whether the key existed. */
+    public static Command<Boolean> expireKeyAt(String key, Instant deadline) {
+        return createCommand(Commands::readBoolean, "PEXPIREAT", key, Long.toString(deadline.toEpochMilli()));
+    }
 
-/** {@code PERSIST}; the result is whether the key had a deadline. */
-public static Command<Boolean> persistKey(String key) { return createCommand(Commands::readBoolean, "PERSIST", key); }
+    /** {@code PERSIST}; the result is whether the key had a deadline. */
+    public static Command<Boolean> persistKey(String key) {
+        return createCommand(Commands::readBoolean, "PERSIST", key);
+    }
 
-/** {@code PTTL}; the result is empty if the key is absent or has no deadline. */
-public static Command<Optional<Duration>> getRemainingTime(String key) { return createCommand(reply -> readMillis(reply).map(Duration::ofMillis), "PTTL", key); }
+    /** {@code PTTL}; the result is empty if the key is absent or has no deadline. */
+    public static Command<Optional<Duration>> getRemainingTime(String key) {
+        return createCommand(reply -> readMillis(reply).map(Duration::ofMillis), "PTTL", key);
+    }
 
-/** {@code PEXPIRETIME}; the result is empty if the key is absent or has no deadline. */
-public static Command<Optional<Instant>> getDeadline(String key) { return createCommand(reply -> readMillis(reply).map(Instant::ofEpochMilli), "PEXPIRETIME", key); }
+    /** {@code PEXPIRETIME}; the result is empty if the key is absent or has no deadline. */
+    public static Command<Optional<Instant>> getDeadline(String key) {
+        return createCommand(reply -> readMillis(reply).map(Instant::ofEpochMilli), "PEXPIRETIME", key);
+    }
 
-/** {@code MEMORY USAGE}; the result is 0 for an absent key. */
-public static Command<Long> getKeyBytes(String key) { return createCommand(reply -> reply.readValue() instanceof Long byteCount ? byteCount : 0L, "MEMORY", "USAGE", key); }
+    /** {@code MEMORY USAGE}; the result is 0 for an absent key. */
+    public static Command<Long> getKeyBytes(String key) {
+        return createCommand(
+                reply -> reply.readValue() instanceof Long byteCount ? byteCount : 0L, "MEMORY", "USAGE", key);
+    }
 
-/** {@code ERASETAG} of a hash tag without its braces; the result is the number of deleted keys. */
-public static Command<Long> eraseTag(String hashTag) { return createCommand(RespReplyParser::readInteger, "ERASETAG", hashTag); }
+    /** {@code ERASETAG} of a hash tag without its braces; the result is the number of deleted keys. */
+    public static Command<Long> eraseTag(String hashTag) {
+        return createCommand(RespReplyParser::readInteger, "ERASETAG", hashTag);
+    }
 
-/** {@code CANCELREQUEST}; the result is true if no write has run with {@code requestId}, and then none ever will. */
+    /** {@code CANCELREQUEST}; the result is true if no write has run with {@code requestId}, and then none ever will. */
     public static Command<Boolean> cancelRequest(String key, String requestId) {
         return createCommand(Commands::readBoolean, "CANCELREQUEST", key, requestId);
     }
@@ -356,18 +411,25 @@ public static Command<Long> eraseTag(String hashTag) { return createCommand(Resp
     }
 
     /** Sorts by key, so that a repetition in another process has the same arguments and the same scope of its request ID. */
-private static String[] listPairs(Map<String, String> values, String... options) {
-List<String> arguments = new ArrayList<>();
-new TreeMap<>(values).forEach((key, value) -> arguments.addAll(List.of(key, value)));
-return concatenateArguments(options, arguments.toArray(String[]::new)); }
+    private static String[] listPairs(Map<String, String> values, String... options) {
+        List<String> arguments = new ArrayList<>();
+        new TreeMap<>(values).forEach((key, value) -> arguments.addAll(List.of(key, value)));
+        return concatenateArguments(options, arguments.toArray(String[]::new));
+    }
 
-private static String formatMillis(Duration duration) { return Long.toString(duration.toMillis()); }
+    private static String formatMillis(Duration duration) {
+        return Long.toString(duration.toMillis());
+    }
 
-private static Optional<Long> readMillis(RespReplyParser reply) { return Optional.of(reply.readInteger()).filter(millis -> millis >= 0); }
+    private static Optional<Long> readMillis(RespReplyParser reply) {
+        return Optional.of(reply.readInteger()).filter(millis -> millis >= 0);
+    }
 
-private static double readDouble(RespReplyParser reply) { return Double.parseDouble(reply.readString()); }
+    private static double readDouble(RespReplyParser reply) {
+        return Double.parseDouble(reply.readString());
+    }
 
-private static boolean readBoolean(RespReplyParser reply) {
+    private static boolean readBoolean(RespReplyParser reply) {
         return reply.readInteger() != 0;
     }
 

@@ -50,12 +50,16 @@ public final class Transaction {
     }
 
     /** Compares the number of fields of a hash. An absent key has 0. */
-public Transaction requireFieldCount(String key, Comparison comparison, long count) { return addGuard("REQUIRELEN", key, comparison.name(), Long.toString(count)); }
+    public Transaction requireFieldCount(String key, Comparison comparison, long count) {
+        return addGuard("REQUIRELEN", key, comparison.name(), Long.toString(count));
+    }
 
-/** Compares a string by {@code EQ} or {@code NE}. An absent key equals nothing. */
-public Transaction requireValue(String key, Comparison comparison, String value) { return addGuard("REQUIREVALUE", key, comparison.name(), value); }
+    /** Compares a string by {@code EQ} or {@code NE}. An absent key equals nothing. */
+    public Transaction requireValue(String key, Comparison comparison, String value) {
+        return addGuard("REQUIREVALUE", key, comparison.name(), value);
+    }
 
-/** Requires the value of {@link Commands#getKeyVersion}. */
+    /** Requires the value of {@link Commands#getKeyVersion}. */
     public Transaction requireVersion(String key, long version) {
         return addGuard("REQUIREVERSION", key, Long.toString(version));
     }

@@ -201,7 +201,13 @@ public final class CommandEngine {
                 if (lookup.storedRecord() != null) {
                     return answerDuplicate(lookup.storedRecord(), request);
                 }
-                if (command.type() == CommandType.ERASETAG) { reply = TagErasure.eraseTag(keyspace, command.arguments()[1]); } else if (RequestBatch.isBatch(command)) { reply = executeBatch(rows, execution, command, time); } else { reply = execution.executeCommand(command); }
+                if (command.type() == CommandType.ERASETAG) {
+                    reply = TagErasure.eraseTag(keyspace, command.arguments()[1]);
+                } else if (RequestBatch.isBatch(command)) {
+                    reply = executeBatch(rows, execution, command, time);
+                } else {
+                    reply = execution.executeCommand(command);
+                }
                 lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
             }
         } catch (KeyLockedException conflict) {

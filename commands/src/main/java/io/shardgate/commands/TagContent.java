@@ -6,13 +6,11 @@ import io.shardgate.commands.keyspace.KeyScan;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.commands.keyspace.RowBuffer;
-import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.StoredHash;
 import io.shardgate.commands.keyspace.StoredString;
 import io.shardgate.commands.migration.Format1Layout;
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.RecordReader;
-import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,8 +23,10 @@ public final class TagContent {
     /** Returns the whole value of each key, without the writes of unresolved intents. */
     public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
-keyspace.ignoreLocksAfter(0);
-return KeyScan.listTagKeys(keyspace, hashTag).stream().map(key -> readValue(keyspace, keyspace.loadKey(key))).toList();
+        keyspace.ignoreLocksAfter(0);
+        return KeyScan.listTagKeys(keyspace, hashTag).stream()
+                .map(key -> readValue(keyspace, keyspace.loadKey(key)))
+                .toList();
     }
 
     private static KeyChange readValue(Keyspace keyspace, KeyEntry entry) {

@@ -1,12 +1,12 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.keyspace.LimitExceededException;
-import io.shardgate.protocol.command.CommandException;
-import io.shardgate.protocol.RespWriter;
-import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.commands.idempotency.ErasedReplies;
 import io.shardgate.commands.keyspace.KeyScan;
 import io.shardgate.commands.keyspace.Keyspace;
+import io.shardgate.commands.keyspace.LimitExceededException;
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.CommandException;
 
 /** {@code ERASETAG}: after its one write, no key and no stored reply of the hash tag can be read. */
 final class TagErasure {

@@ -133,7 +133,9 @@ public final class WriteRequest {
         } catch (CommandException invalidCount) {
             return requestId;
         }
-        if (keyIndex < arguments.length && Arguments.isKeyword(arguments[keyIndex - 1], "MSETEX")) { keyIndex++; }
-return keyIndex < arguments.length ? arguments[keyIndex] : requestId;
+        if (keyIndex < arguments.length && Arguments.isKeyword(arguments[keyIndex - 1], "MSETEX")) {
+            keyIndex++;
+        }
+        return keyIndex < arguments.length ? arguments[keyIndex] : requestId;
     }
 }

@@ -67,7 +67,9 @@ public record WriteResult(
             byte[] key = change.key();
             if (key[0] == RowTables.HEADS) {
                 KeyHead.replaceVersion(change.value(), sequence, newSequence);
-            } else if (ErasedReplies.hasSequence(key)) { ErasedReplies.replaceSequence(change.value(), newSequence); } else if (key[0] == RowTables.DELETIONS) {
+            } else if (ErasedReplies.hasSequence(key)) {
+                ErasedReplies.replaceSequence(change.value(), newSequence);
+            } else if (key[0] == RowTables.DELETIONS) {
                 LastDeletions.replaceSequence(change.value(), sequence, newSequence);
             } else if (RowTables.isRequestRecord(key) && change.kind() != RowChange.Kind.DISCARD_RANGE) {
                 RequestRecord.replaceSequence(key, change.value(), newSequence);

@@ -9,7 +9,6 @@ import io.shardgate.client.Transaction;
 import io.shardgate.client.Transaction.Comparison;
 import io.shardgate.client.TransactionResult;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +39,9 @@ public final class SessionLock {
     private String ownerId = "";
     private String loadedGold = "0";
 
-    public SessionLock(Session session, Player player) { this(session, player, LEASE_DURATION); }
+    public SessionLock(Session session, Player player) {
+        this(session, player, LEASE_DURATION);
+    }
 
     public SessionLock(Session session, Player player, Duration leaseDuration) {
         this.session = session;

@@ -1,6 +1,7 @@
 package io.shardgate.protocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import org.jspecify.annotations.Nullable;
 
 /**

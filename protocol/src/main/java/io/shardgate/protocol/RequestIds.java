@@ -84,7 +84,7 @@ public final class RequestIds {
     /** Returns whether {@code errorText} refuses a UUIDv7 as too old or too far ahead. */
     public static boolean isTimeRefusal(String errorText) {
         ErrorCode code = ErrorCode.parseCode(errorText);
-return code == ErrorCode.REQUEST_ID_EXPIRED || code == ErrorCode.REQUEST_ID_IN_FUTURE;
+        return code == ErrorCode.REQUEST_ID_EXPIRED || code == ErrorCode.REQUEST_ID_IN_FUTURE;
     }
 
     /** Returns the error text of the RESP value {@code reply} if that is a time refusal, and otherwise null. */

@@ -1,18 +1,10 @@
 package io.shardgate.simulator;
 
-import java.io.IOException;
-import io.shardgate.simulator.check.ConvergenceChecker;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.admin.AdminCommand;
-import io.shardgate.simulator.archive.SimulatedArchive;
-import io.shardgate.core.topology.RestoreSource;
-import io.shardgate.simulator.cluster.ClusterSettings;
-import java.util.stream.Stream;
-import io.shardgate.protocol.RequestIds;
-import io.shardgate.protocol.Slots;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
@@ -20,16 +12,24 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.topology.RestoreSource;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.Slots;
+import io.shardgate.simulator.archive.SimulatedArchive;
+import io.shardgate.simulator.check.ConvergenceChecker;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,47 +157,64 @@ class ExpiryTest {
     }
 
     @Test
-void restoredClusterKeepsAndSweepsDeadlines() throws IOException {
- String deadline = Long.toString(scenario.router.getWallClockMillis() + 60_000);
- scenario.runCommand("SET", key + "Checkpointed", "value", "PXAT", deadline);
- ArchiveFixture backup = new ArchiveFixture(scenario);
- scenario.runCommand("SET", key, "value", "PXAT", deadline);
- backup.waitForRestorePoint();
- Scenario target = new Scenario(2, ClusterSettings.createDefault(1, 2, 1));
- target.cluster.getArchive().getObjects().putAll(scenario.cluster.getArchive().getObjects());
- RestoreSource source = new RestoreSource(SimulatedArchive.URL, backup.archive.clusterId(), backup.archive.listPoints().getLast().formatName());
+    void restoredClusterKeepsAndSweepsDeadlines() throws IOException {
+        String deadline = Long.toString(scenario.router.getWallClockMillis() + 60_000);
+        scenario.runCommand("SET", key + "Checkpointed", "value", "PXAT", deadline);
+        ArchiveFixture backup = new ArchiveFixture(scenario);
+        scenario.runCommand("SET", key, "value", "PXAT", deadline);
+        backup.waitForRestorePoint();
+        Scenario target = new Scenario(2, ClusterSettings.createDefault(1, 2, 1));
+        target.cluster
+                .getArchive()
+                .getObjects()
+                .putAll(scenario.cluster.getArchive().getObjects());
+        RestoreSource source = new RestoreSource(
+                SimulatedArchive.URL,
+                backup.archive.clusterId(),
+                backup.archive.listPoints().getLast().formatName());
 
- target.cluster.runCommand(new AdminCommand.RestoreArchive(source, List.of()), AdminResult.Done.class);
- ConvergenceChecker.waitUntilConverged(target.cluster);
-// A router closes its connections when it adopts the new cluster ID.
-target.retryUntilSuccess(callback -> RouterConnection.sendSingleCommand(target.router, List.of("TYPE", key), callback));
+        target.cluster.runCommand(new AdminCommand.RestoreArchive(source, List.of()), AdminResult.Done.class);
+        ConvergenceChecker.waitUntilConverged(target.cluster);
+        // A router closes its connections when it adopts the new cluster ID.
+        target.retryUntilSuccess(
+                callback -> RouterConnection.sendSingleCommand(target.router, List.of("TYPE", key), callback));
 
- assertThat(target.runCommand("PEXPIRETIME", key).getText()).isEqualTo(deadline);
- assertThat(target.runCommand("DBSIZE").getText()).isEqualTo("2");
- target.runForMillis(65_000);
- assertThat(target.runCommand("DBSIZE").getText()).isEqualTo("0");
-}
+        assertThat(target.runCommand("PEXPIRETIME", key).getText()).isEqualTo(deadline);
+        assertThat(target.runCommand("DBSIZE").getText()).isEqualTo("2");
+        target.runForMillis(65_000);
+        assertThat(target.runCommand("DBSIZE").getText()).isEqualTo("0");
+    }
 
-@Test
-void erasureRemovesEveryEarlierReplyOfConcurrentWrites() {
- String hashTag = new String(Slots.getHashTag(key.getBytes(UTF_8)), UTF_8);
- for (int round = 0; round < 30; round++) {
-  scenario.runCommand("SET", key, "secret");
-  List<List<String>> commands = new ArrayList<>();
-  for (int index = 0; index < 6; index++) {
-   String requestId = new String(RequestIds.generateUuidV7(scenario.router.getWallClockMillis(), scenario.context.random()), UTF_8);
-   commands.add(List.of("SESSION", "NEW", "REQID", (index % 2 == 0 ? "" : "receipt:") + requestId, "GETEX", key));
-  }
-  List<Reply> replies = new ArrayList<>();
-  Stream.concat(commands.stream(), Stream.of(List.of("ERASETAG", hashTag))).forEach(command -> scenario.context.scheduler().scheduleAction(scenario.context.random().nextLong(1_000_000), () -> RouterConnection.sendSingleCommand(scenario.router, command, replies::add)));
-  scenario.runUntil(() -> replies.size() == commands.size() + 1);
+    @Test
+    void erasureRemovesEveryEarlierReplyOfConcurrentWrites() {
+        String hashTag = new String(Slots.getHashTag(key.getBytes(UTF_8)), UTF_8);
+        for (int round = 0; round < 30; round++) {
+            scenario.runCommand("SET", key, "secret");
+            List<List<String>> commands = new ArrayList<>();
+            for (int index = 0; index < 6; index++) {
+                String requestId = new String(
+                        RequestIds.generateUuidV7(scenario.router.getWallClockMillis(), scenario.context.random()),
+                        UTF_8);
+                commands.add(List.of(
+                        "SESSION", "NEW", "REQID", (index % 2 == 0 ? "" : "receipt:") + requestId, "GETEX", key));
+            }
+            List<Reply> replies = new ArrayList<>();
+            Stream.concat(commands.stream(), Stream.of(List.of("ERASETAG", hashTag)))
+                    .forEach(command -> scenario.context
+                            .scheduler()
+                            .scheduleAction(
+                                    scenario.context.random().nextLong(1_000_000),
+                                    () -> RouterConnection.sendSingleCommand(scenario.router, command, replies::add)));
+            scenario.runUntil(() -> replies.size() == commands.size() + 1);
 
-  assertThat(replies).noneMatch(Reply::isError);
-  commands.forEach(command -> assertThat(scenario.runCommand(command.toArray(String[]::new)).toString()).doesNotContain("secret"));
- }
-}
+            assertThat(replies).noneMatch(Reply::isError);
+            commands.forEach(command -> assertThat(
+                            scenario.runCommand(command.toArray(String[]::new)).toString())
+                    .doesNotContain("secret"));
+        }
+    }
 
-private void createKeys(int keyCount, int lifetimeMillis) {
+    private void createKeys(int keyCount, int lifetimeMillis) {
         String steps = IntStream.range(0, keyCount)
                 .mapToObj(index -> " 5 SET " + key + index + " value PX " + lifetimeMillis)
                 .collect(Collectors.joining());

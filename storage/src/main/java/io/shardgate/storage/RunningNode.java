@@ -1,6 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.storage.state.LogRotation;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -62,6 +61,7 @@ import io.shardgate.storage.scrub.Scrubber;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.LogCompactor;
+import io.shardgate.storage.state.LogRotation;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import io.shardgate.storage.state.UnusedStores;
@@ -87,7 +87,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final Scrubber scrubber;
     private final TimingReporter timings;
     private final UnusedStores unusedStores;
-private final LogRotation logRotation;
+    private final LogRotation logRotation;
     private final PoolUpdater pools;
     private final RecoveryService recovery;
     private final BackupService backup;
@@ -117,7 +117,7 @@ private final LogRotation logRotation;
         this.repairs =
                 new RepairService(context, data, () -> coordinator.requestHeartbeat(false), coordinator::sendMessage);
         this.scrubber = new Scrubber(context, data, repairs);
-this.logRotation = new LogRotation(context, data);
+        this.logRotation = new LogRotation(context, data);
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);
@@ -363,8 +363,10 @@ this.logRotation = new LogRotation(context, data);
                                         ? primary.getRetainedIndex()
                                         : repairs.getPeerReports().getRetainedIndex()),
                         repairs.getRetainedIndex());
-        if (logRotation.rotateIfDue() && servingPrimary != null) { servingPrimary.refreshCommitLatency(); }
-unusedStores.handleTick();
+        if (logRotation.rotateIfDue() && servingPrimary != null) {
+            servingPrimary.refreshCommitLatency();
+        }
+        unusedStores.handleTick();
         pools.createProposedStores();
         duplicateStateFilesIfDue();
         timings.handleTick();

@@ -37,14 +37,19 @@ final class CommandSequences {
             Arbitraries.strings().withChars("f13a*?[]^-\\").ofMaxLength(6));
 
     /** Each is in the past or far away, as a duration and as a Unix time in either unit. */
-private final Arbitrary<String> times = Arbitraries.of("0", "-1", "x", "500000000", "4000000000000", "9000000000000", "9223372036854775807");
-private final Arbitrary<String> floats = Arbitraries.of("1", "0.1", "-0.3", "1000.1", "3e10", "-1e-20", "123456789.123456789", "inf", "nan", "1e9999", "", " 1");
-private final boolean hasExtendedCommands;
+    private final Arbitrary<String> times =
+            Arbitraries.of("0", "-1", "x", "500000000", "4000000000000", "9000000000000", "9223372036854775807");
 
-/** With {@code hasExtendedCommands}, half of the data commands are from {@link #generateExtendedCommands}. */
-CommandSequences(boolean hasExtendedCommands) { this.hasExtendedCommands = hasExtendedCommands; }
+    private final Arbitrary<String> floats = Arbitraries.of(
+            "1", "0.1", "-0.3", "1000.1", "3e10", "-1e-20", "123456789.123456789", "inf", "nan", "1e9999", "", " 1");
+    private final boolean hasExtendedCommands;
 
-/** {@code connectionIndexes} chooses the connection of each command outside a transaction. */
+    /** With {@code hasExtendedCommands}, half of the data commands are from {@link #generateExtendedCommands}. */
+    CommandSequences(boolean hasExtendedCommands) {
+        this.hasExtendedCommands = hasExtendedCommands;
+    }
+
+    /** {@code connectionIndexes} chooses the connection of each command outside a transaction. */
     Arbitrary<List<Step>> generateSequences(Arbitrary<Integer> connectionIndexes) {
         Arbitrary<String> anyKeys =
                 frequencyOf(Tuple.of(4, taggedKeys), Tuple.of(1, Arbitraries.of(NAMESPACE + "x", NAMESPACE + "y")));
@@ -62,37 +67,62 @@ CommandSequences(boolean hasExtendedCommands) { this.hasExtendedCommands = hasEx
     }
 
     private Arbitrary<List<String>> generateDataCommands(Arbitrary<String> keys) {
- return hasExtendedCommands ? oneOf(generateBasicCommands(keys), generateExtendedCommands(keys)) : generateBasicCommands(keys);
-}
+        return hasExtendedCommands
+                ? oneOf(generateBasicCommands(keys), generateExtendedCommands(keys))
+                : generateBasicCommands(keys);
+    }
 
-/** Generates the commands on deadlines, floats, random fields and several strings, and the combined reads and writes. */
-private Arbitrary<List<String>> generateExtendedCommands(Arbitrary<String> keys) {
- Arbitrary<List<String>> key = keys.map(List::of);
- Arbitrary<List<String>> field = fields.map(List::of);
- Arbitrary<List<String>> value = values.map(List::of);
- Arbitrary<List<String>> time = times.map(List::of);
- Arbitrary<List<String>> pair = joinParts(taggedKeys.map(List::of), value);
- Arbitrary<List<String>> options = oneOf(chooseWord("NX", "XX", "GET", "KEEPTTL", "PERSIST", "EX"), joinParts(chooseWord("EX", "px", "EXAT", "PXAT"), time), joinParts(chooseWord("IFEQ"), value)).list().ofMaxSize(2).map(CommandSequences::concatenateLists);
- return oneOf(List.of(
-  joinParts(chooseWord("SET"), key, value, options),
-  joinParts(chooseWord("SETEX", "PSETEX"), key, time, value),
-  joinParts(chooseWord("GETEX"), key, options),
-  joinParts(chooseWord("EXPIRE", "PEXPIRE"), key, time, Arbitraries.of("NX", "XX", "BAD").list().ofMaxSize(2)),
-  joinParts(chooseWord("EXPIREAT", "PEXPIREAT"), key, time, Arbitraries.of("NX", "xx", "GT", "LT").list().ofMaxSize(2)),
-  joinParts(chooseWord("TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"), key),
-  joinParts(chooseWord("PERSIST", "GETDEL", "STRLEN"), key),
-  joinParts(chooseWord("SETNX", "GETSET", "DELIFEQ"), key, value),
-  joinParts(chooseWord("MSET", "MSETNX"), pair, oneOf(pair, value)),
-  joinParts(chooseWord("MSETEX"), chooseWord("2"), pair, pair, options),
-  joinParts(chooseWord("UNLINK"), taggedKeys.list().ofMinSize(1).ofMaxSize(2)),
-  joinParts(chooseWord("HSTRLEN"), key, field),
-  joinParts(chooseWord("HGETDEL"), key, chooseWord("FIELDS"), chooseWord("1", "2", "x"), fields.list().ofMinSize(1).ofMaxSize(2)),
-  joinParts(chooseWord("HRANDFIELD"), key, chooseWord("0", "1000", "x"), Arbitraries.of("WITHVALUES").list().ofMaxSize(2)),
-  joinParts(chooseWord("INCRBYFLOAT"), key, floats.map(List::of)),
-  joinParts(chooseWord("HINCRBYFLOAT"), key, field, floats.map(List::of))));
-}
+    /** Generates the commands on deadlines, floats, random fields and several strings, and the combined reads and writes. */
+    private Arbitrary<List<String>> generateExtendedCommands(Arbitrary<String> keys) {
+        Arbitrary<List<String>> key = keys.map(List::of);
+        Arbitrary<List<String>> field = fields.map(List::of);
+        Arbitrary<List<String>> value = values.map(List::of);
+        Arbitrary<List<String>> time = times.map(List::of);
+        Arbitrary<List<String>> pair = joinParts(taggedKeys.map(List::of), value);
+        Arbitrary<List<String>> options = oneOf(
+                        chooseWord("NX", "XX", "GET", "KEEPTTL", "PERSIST", "EX"),
+                        joinParts(chooseWord("EX", "px", "EXAT", "PXAT"), time),
+                        joinParts(chooseWord("IFEQ"), value))
+                .list()
+                .ofMaxSize(2)
+                .map(CommandSequences::concatenateLists);
+        return oneOf(List.of(
+                joinParts(chooseWord("SET"), key, value, options),
+                joinParts(chooseWord("SETEX", "PSETEX"), key, time, value),
+                joinParts(chooseWord("GETEX"), key, options),
+                joinParts(
+                        chooseWord("EXPIRE", "PEXPIRE"),
+                        key,
+                        time,
+                        Arbitraries.of("NX", "XX", "BAD").list().ofMaxSize(2)),
+                joinParts(
+                        chooseWord("EXPIREAT", "PEXPIREAT"),
+                        key,
+                        time,
+                        Arbitraries.of("NX", "xx", "GT", "LT").list().ofMaxSize(2)),
+                joinParts(chooseWord("TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"), key),
+                joinParts(chooseWord("PERSIST", "GETDEL", "STRLEN"), key),
+                joinParts(chooseWord("SETNX", "GETSET", "DELIFEQ"), key, value),
+                joinParts(chooseWord("MSET", "MSETNX"), pair, oneOf(pair, value)),
+                joinParts(chooseWord("MSETEX"), chooseWord("2"), pair, pair, options),
+                joinParts(chooseWord("UNLINK"), taggedKeys.list().ofMinSize(1).ofMaxSize(2)),
+                joinParts(chooseWord("HSTRLEN"), key, field),
+                joinParts(
+                        chooseWord("HGETDEL"),
+                        key,
+                        chooseWord("FIELDS"),
+                        chooseWord("1", "2", "x"),
+                        fields.list().ofMinSize(1).ofMaxSize(2)),
+                joinParts(
+                        chooseWord("HRANDFIELD"),
+                        key,
+                        chooseWord("0", "1000", "x"),
+                        Arbitraries.of("WITHVALUES").list().ofMaxSize(2)),
+                joinParts(chooseWord("INCRBYFLOAT"), key, floats.map(List::of)),
+                joinParts(chooseWord("HINCRBYFLOAT"), key, field, floats.map(List::of))));
+    }
 
-private Arbitrary<List<String>> generateBasicCommands(Arbitrary<String> keys) {
+    private Arbitrary<List<String>> generateBasicCommands(Arbitrary<String> keys) {
         Arbitrary<List<String>> key = keys.map(List::of);
         Arbitrary<List<String>> field = fields.map(List::of);
         Arbitrary<List<String>> value = values.map(List::of);

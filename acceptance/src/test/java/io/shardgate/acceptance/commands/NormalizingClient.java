@@ -49,10 +49,11 @@ final class NormalizingClient implements AutoCloseable {
             for (int i = 0; i < elements.size(); i++) {
                 elements.set(i, normalizeReply(queuedNames.get(i), elements.get(i)));
             }
-        } else if (name.equals("HRANDFIELD")) { elements.sort(Comparator.comparing(RespValue::toString));
-} else if (name.matches("P?(TTL|EXPIRETIME)") && reply.text().matches(":[0-9]+")) {
- return new RespValue(roundTime(name, Long.parseLong(reply.text().substring(1))), elements);
-} else if (List.of("HGETALL", "HKEYS", "HVALS").contains(name)) {
+        } else if (name.equals("HRANDFIELD")) {
+            elements.sort(Comparator.comparing(RespValue::toString));
+        } else if (name.matches("P?(TTL|EXPIRETIME)") && reply.text().matches(":[0-9]+")) {
+            return new RespValue(roundTime(name, Long.parseLong(reply.text().substring(1))), elements);
+        } else if (List.of("HGETALL", "HKEYS", "HVALS").contains(name)) {
             elements = groupElements(elements, name.equals("HGETALL") ? 2 : 1);
             elements.sort(Comparator.comparing(RespValue::toString));
         }
@@ -60,17 +61,19 @@ final class NormalizingClient implements AutoCloseable {
     }
 
     /** Keeps the absolute deadlines, and rounds the others to the 1,000 s of which every generated time is a multiple. */
-private static String roundTime(String name, long time) {
- double millis = name.startsWith("P") ? (double) time : time * 1e3;
- double nowMillis = System.currentTimeMillis();
- double deadlineMillis = name.endsWith("TTL") ? millis + nowMillis : millis;
- for (double absoluteMillis : new double[] {4e12, 9e12, 4e15, 9e15, (double) Long.MAX_VALUE}) {
-  if (Math.abs(deadlineMillis - absoluteMillis) < 1e6) { return "at " + (name.endsWith("TTL") ? (long) absoluteMillis : time); }
- }
- return "in " + Math.round((deadlineMillis - nowMillis) / 1e6);
-}
+    private static String roundTime(String name, long time) {
+        double millis = name.startsWith("P") ? (double) time : time * 1e3;
+        double nowMillis = System.currentTimeMillis();
+        double deadlineMillis = name.endsWith("TTL") ? millis + nowMillis : millis;
+        for (double absoluteMillis : new double[] {4e12, 9e12, 4e15, 9e15, (double) Long.MAX_VALUE}) {
+            if (Math.abs(deadlineMillis - absoluteMillis) < 1e6) {
+                return "at " + (name.endsWith("TTL") ? (long) absoluteMillis : time);
+            }
+        }
+        return "in " + Math.round((deadlineMillis - nowMillis) / 1e6);
+    }
 
-private RespValue finishScan(List<String> arguments, RespValue firstPage) throws IOException {
+    private RespValue finishScan(List<String> arguments, RespValue firstPage) throws IOException {
         boolean isFieldScan = arguments.getFirst().equals("HSCAN");
         int groupSize = isFieldScan && !arguments.contains("NOVALUES") ? 2 : 1;
         TreeSet<RespValue> entries = new TreeSet<>(Comparator.comparing(RespValue::toString));

@@ -72,15 +72,19 @@ class ValkeyDifferentialTest {
     }
 
     @Property(tries = 200, seed = "4")
-void extendedRepliesMatch(@ForAll("generateExtendedSequences") List<Step> steps, @ForAll boolean isResp3, @ForAll boolean isPipelined) throws IOException {
- compareReplies(new UUID(1, sequenceCount++).toString(), steps, isResp3 ? 3 : 2, isPipelined);
-}
+    void extendedRepliesMatch(
+            @ForAll("generateExtendedSequences") List<Step> steps, @ForAll boolean isResp3, @ForAll boolean isPipelined)
+            throws IOException {
+        compareReplies(new UUID(1, sequenceCount++).toString(), steps, isResp3 ? 3 : 2, isPipelined);
+    }
 
-@Provide
-Arbitrary<List<Step>> generateExtendedSequences() { return new CommandSequences(true).generateSequences(Arbitraries.frequency(Tuple.of(5, 0), Tuple.of(1, 1))); }
+    @Provide
+    Arbitrary<List<Step>> generateExtendedSequences() {
+        return new CommandSequences(true).generateSequences(Arbitraries.frequency(Tuple.of(5, 0), Tuple.of(1, 1)));
+    }
 
-@Provide
-Arbitrary<List<Step>> generatePipelines() {
+    @Provide
+    Arbitrary<List<Step>> generatePipelines() {
         return new CommandSequences(false).generateSequences(Arbitraries.frequency(Tuple.of(20, 0), Tuple.of(1, 1)));
     }
 
@@ -93,9 +97,15 @@ Arbitrary<List<Step>> generatePipelines() {
     private void compareReplies(List<Step> steps, int protocolVersion, boolean isPipelined) throws IOException {
         // Not random: the key names decide whether a WATCH of an absent key fails needlessly, which Valkey's never
         // does.
-        compareReplies(new UUID(isPipelined ? 0 : protocolVersion, sequenceCount++).toString(), steps, protocolVersion, isPipelined); }
+        compareReplies(
+                new UUID(isPipelined ? 0 : protocolVersion, sequenceCount++).toString(),
+                steps,
+                protocolVersion,
+                isPipelined);
+    }
 
-private void compareReplies(String namespace, List<Step> steps, int protocolVersion, boolean isPipelined) throws IOException {
+    private void compareReplies(String namespace, List<Step> steps, int protocolVersion, boolean isPipelined)
+            throws IOException {
         try (NormalizingClient firstRouter = new NormalizingClient(routerPorts.get(0), protocolVersion);
                 NormalizingClient secondRouter = new NormalizingClient(routerPorts.get(1), protocolVersion);
                 NormalizingClient firstValkey = new NormalizingClient(valkeyPort, protocolVersion);

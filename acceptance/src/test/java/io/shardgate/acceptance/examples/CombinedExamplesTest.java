@@ -12,7 +12,6 @@ import io.shardgate.examples.Receipts;
 import io.shardgate.examples.SessionLock;
 import io.shardgate.examples.Trade;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -133,8 +132,10 @@ class CombinedExamplesTest {
 
     private void playWithLock(Session session, Player player, long goldChange) {
         // Most attempts end the current lease, so that leases expire under their owners.
-if (lockCount.incrementAndGet() % 4 != 0) { session.executeCommand(Commands.expireKey(player.getKey("lock"), Duration.ofMillis(1))); }
-SessionLock lock = new SessionLock(session, player);
+        if (lockCount.incrementAndGet() % 4 != 0) {
+            session.executeCommand(Commands.expireKey(player.getKey("lock"), Duration.ofMillis(1)));
+        }
+        SessionLock lock = new SessionLock(session, player);
         lock.acquireProfile().ifPresent(profile -> {
             for (int saveIndex = 0; saveIndex < 2; saveIndex++) {
                 for (String field : List.of(Player.GOLD_FIELD, EARNED_FIELD)) {

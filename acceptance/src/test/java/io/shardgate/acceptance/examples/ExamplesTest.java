@@ -1,8 +1,5 @@
 package io.shardgate.acceptance.examples;
 
-import io.shardgate.examples.Mailbox;
-import io.shardgate.examples.DailyReward;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +11,8 @@ import io.shardgate.client.Commands;
 import io.shardgate.client.OutcomeUnknownException;
 import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
+import io.shardgate.examples.DailyReward;
+import io.shardgate.examples.Mailbox;
 import io.shardgate.examples.Player;
 import io.shardgate.examples.Purchases;
 import io.shardgate.examples.Receipts;
@@ -23,13 +22,13 @@ import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.Slots;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -111,35 +110,43 @@ class ExamplesTest {
     }
 
     @Test
-void grantsOneDailyRewardAndRepeatsItsResult() {
- Player player = createPlayer(0, 0, 0);
- Session session = client.createSession();
- assertThat(runConcurrently(server -> DailyReward.claimReward(server, player, 50, "claim " + UUID.randomUUID()))).containsOnlyOnce(OptionalLong.of(50));
- assertThat(DailyReward.getRemainingCooldown(session, player)).isGreaterThan(Duration.ofHours(23));
+    void grantsOneDailyRewardAndRepeatsItsResult() {
+        Player player = createPlayer(0, 0, 0);
+        Session session = client.createSession();
+        assertThat(runConcurrently(server -> DailyReward.claimReward(server, player, 50, "claim " + UUID.randomUUID())))
+                .containsOnlyOnce(OptionalLong.of(50));
+        assertThat(DailyReward.getRemainingCooldown(session, player)).isGreaterThan(Duration.ofHours(23));
 
- session.executeCommand(Commands.expireKey(player.getKey("dailyReward"), Duration.ZERO));
+        session.executeCommand(Commands.expireKey(player.getKey("dailyReward"), Duration.ZERO));
 
- assertThat(runConcurrently(server -> DailyReward.claimReward(server, player, 50, "repeated claim"))).containsOnly(OptionalLong.of(100));
- assertPlayer(player, 100, 0);
-}
+        assertThat(runConcurrently(server -> DailyReward.claimReward(server, player, 50, "repeated claim")))
+                .containsOnly(OptionalLong.of(100));
+        assertPlayer(player, 100, 0);
+    }
 
-@Test
-void mailIsBoundedAndClaimedOnce() {
- Player player = createPlayer(0, 0, 0);
- Session session = client.createSession();
- for (int index = 0; index <= Mailbox.CAPACITY; index++) { assertThat(Mailbox.sendMail(session, player, "mail " + index, 5)).isEqualTo(index < Mailbox.CAPACITY); }
+    @Test
+    void mailIsBoundedAndClaimedOnce() {
+        Player player = createPlayer(0, 0, 0);
+        Session session = client.createSession();
+        for (int index = 0; index <= Mailbox.CAPACITY; index++) {
+            assertThat(Mailbox.sendMail(session, player, "mail " + index, 5)).isEqualTo(index < Mailbox.CAPACITY);
+        }
 
- assertThat(Mailbox.claimMail(session, player, "mail 0", 500)).isFalse();
- assertThat(runConcurrently(server -> Mailbox.claimMail(server, player, "mail 0", 5))).containsOnlyOnce(true);
- assertThat(Mailbox.sendMail(session, player, "mail 0", 5)).isTrue();
+        assertThat(Mailbox.claimMail(session, player, "mail 0", 500)).isFalse();
+        assertThat(runConcurrently(server -> Mailbox.claimMail(server, player, "mail 0", 5)))
+                .containsOnlyOnce(true);
+        assertThat(Mailbox.sendMail(session, player, "mail 0", 5)).isTrue();
 
- assertThat(Mailbox.listMail(session, player)).hasSize(Mailbox.CAPACITY - 1).doesNotContainKey("mail 0");
- assertThat(session.executeCommand(Commands.getDeadline(player.getKey("mail")))).isPresent();
- assertPlayer(player, 5, 0);
-}
+        assertThat(Mailbox.listMail(session, player))
+                .hasSize(Mailbox.CAPACITY - 1)
+                .doesNotContainKey("mail 0");
+        assertThat(session.executeCommand(Commands.getDeadline(player.getKey("mail"))))
+                .isPresent();
+        assertPlayer(player, 5, 0);
+    }
 
-@Test
-void grantsLockToOneServer() {
+    @Test
+    void grantsLockToOneServer() {
         Player player = createPlayer(0, 10, 0);
 
         assertThat(runConcurrently(session -> new SessionLock(session, player, LEASE_DURATION).acquireProfile()))
@@ -155,9 +162,13 @@ void grantsLockToOneServer() {
         Session session = client.createSession();
         String lockKey = player.getKey("lock");
         assertThat(first.acquireProfile()).isPresent();
-        assertThat(session.executeCommand(Commands.persistKey(lockKey))).as("the lock had a lease").isTrue();
+        assertThat(session.executeCommand(Commands.persistKey(lockKey)))
+                .as("the lock had a lease")
+                .isTrue();
         assertThat(first.saveProfile(Map.of("gold", "20"))).isTrue();
-        assertThat(session.executeCommand(Commands.getRemainingTime(lockKey).withFreshRead()).orElseThrow()).isGreaterThan(LEASE_DURATION.dividedBy(2));
+        assertThat(session.executeCommand(Commands.getRemainingTime(lockKey).withFreshRead())
+                        .orElseThrow())
+                .isGreaterThan(LEASE_DURATION.dividedBy(2));
         assertThat(second.acquireProfile()).isEmpty();
 
         session.executeCommand(Commands.expireKey(lockKey, Duration.ofMillis(1)));
@@ -334,10 +345,8 @@ void grantsLockToOneServer() {
         Receipts.grantReceipt(client.createSession(), player, "receipt of " + player.id(), 500);
         trade.executeTrade(client.createSession());
         Purchases.buyItem(client.createSession(), player, ITEM, 30);
-        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "2")))
-                .isTrue();
-        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "3")))
-                .isTrue();
+        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "2"))).isTrue();
+        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "3"))).isTrue();
 
         assertPlayer(player, 500 + 100 - 30 + 7, 1);
     }
@@ -349,8 +358,7 @@ void grantsLockToOneServer() {
         assertThat(lock.acquireProfile()).isPresent();
         Purchases.buyItem(client.createSession(), player, ITEM, 100);
 
-        assertThat(lock.saveProfile(Map.of("gold", "0", "level", "2")))
-                .isFalse();
+        assertThat(lock.saveProfile(Map.of("gold", "0", "level", "2"))).isFalse();
         assertThat(lock.acquireProfile()).contains(Map.of("gold", "0"));
     }
 

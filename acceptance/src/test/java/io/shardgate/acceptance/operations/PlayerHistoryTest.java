@@ -1,6 +1,5 @@
 package io.shardgate.acceptance.operations;
 
-import redis.clients.jedis.params.SetParams;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.operations.ContinuousBackupCommandTest.waitForRestorePoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -21,12 +20,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.SetParams;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class PlayerHistoryTest {
     private static final long DEADLINE_MILLIS = 9_000_000_000_000L;
-private static final String TAG = "@eu:ann";
+    private static final String TAG = "@eu:ann";
     private static final String INVENTORY_KEY = "{@eu:ann}:inventory";
     private static final byte[] SAVE_KEY = "save:{@eu:ann}".getBytes(UTF_8);
 
@@ -91,8 +91,9 @@ private static final String TAG = "@eu:ann";
             }
             assertThat(jedis.hgetAll(INVENTORY_KEY)).isEqualTo(inventory);
             assertThat(jedis.get(SAVE_KEY)).isEqualTo(savedGame);
-assertThat(jedis.pexpireTime(SAVE_KEY)).isEqualTo(DEADLINE_MILLIS);
-assertThat(lines).anyMatch(line -> line.at("/changes/0/deadlineMillis").asLong(0) == DEADLINE_MILLIS);
+            assertThat(jedis.pexpireTime(SAVE_KEY)).isEqualTo(DEADLINE_MILLIS);
+            assertThat(lines)
+                    .anyMatch(line -> line.at("/changes/0/deadlineMillis").asLong(0) == DEADLINE_MILLIS);
             assertThat(jedis.get("later:{@eu:ann}")).isNull();
             assertThat(jedis.get("{@eu:bob}:sword")).isEqualTo("1");
         }

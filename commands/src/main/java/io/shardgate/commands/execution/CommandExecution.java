@@ -1,6 +1,5 @@
 package io.shardgate.commands.execution;
 
-import io.shardgate.protocol.command.GuardOperator;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LimitExceededException;
 import io.shardgate.commands.keyspace.RowBuffer;
@@ -11,6 +10,7 @@ import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.GuardOperator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,19 @@ public final class CommandExecution {
     private void dispatchCommand(DataCommand command) {
         CommandType type = command.type();
         switch (type) {
-            case HSET, HSETNX, HMSET, HGET, HMGET, HDEL, HINCRBY, HEXISTS, HLEN, HDELIFEQ, HSTRLEN, HGETDEL, HINCRBYFLOAT ->
+            case HSET,
+                    HSETNX,
+                    HMSET,
+                    HGET,
+                    HMGET,
+                    HDEL,
+                    HINCRBY,
+                    HEXISTS,
+                    HLEN,
+                    HDELIFEQ,
+                    HSTRLEN,
+                    HGETDEL,
+                    HINCRBYFLOAT ->
                 HashCommands.executeCommand(type, command.arguments(), loadHash(command.arguments()[1]), reply);
             case HGETALL, HKEYS, HVALS, HSCAN -> {
                 // Saving can change the layout, and with it the order of the fields.
@@ -68,17 +80,44 @@ public final class CommandExecution {
             }
             case EXPIRE, PEXPIRE, EXPIREAT, PEXPIREAT, PERSIST, TTL, PTTL, EXPIRETIME, PEXPIRETIME ->
                 ExpiryCommands.executeCommand(type, command.arguments(), getSavedKeyspace(), reply);
-            case GET, SET, SETEX, PSETEX, GETEX, MGET, INCR, INCRBY, DECR, DECRBY, SETNX, MSET, MSETNX, MSETEX, GETSET, GETDEL, DELIFEQ, STRLEN, INCRBYFLOAT -> StringCommands.executeCommand(command, getSavedKeyspace(), reply);
-case HRANDFIELD -> {
- long randomSeed = getSavedKeyspace().getContext().randomSeed() + reply.getSize();
- RandomFields.executeCommand(command.arguments(), loadHash(command.arguments()[1]), randomSeed, reply);
-}
-case DEL, UNLINK, MEMORY, SHARDCOUNT, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN, SHARDWATCH, SHARDEXPIRE ->
+            case GET,
+                    SET,
+                    SETEX,
+                    PSETEX,
+                    GETEX,
+                    MGET,
+                    INCR,
+                    INCRBY,
+                    DECR,
+                    DECRBY,
+                    SETNX,
+                    MSET,
+                    MSETNX,
+                    MSETEX,
+                    GETSET,
+                    GETDEL,
+                    DELIFEQ,
+                    STRLEN,
+                    INCRBYFLOAT -> StringCommands.executeCommand(command, getSavedKeyspace(), reply);
+            case HRANDFIELD -> {
+                long randomSeed = getSavedKeyspace().getContext().randomSeed() + reply.getSize();
+                RandomFields.executeCommand(command.arguments(), loadHash(command.arguments()[1]), randomSeed, reply);
+            }
+            case DEL, UNLINK, MEMORY, SHARDCOUNT, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN, SHARDWATCH, SHARDEXPIRE ->
                 scannedKeyCount += KeyCommands.executeCommand(command, getSavedKeyspace(), reply);
             case TXN -> executeTxn(command.steps());
             case SHARDEXEC -> executeQueuedCommands(command.steps());
-            case REQUIRE, REQUIREVERSION, REQUIRELEN, REQUIREVALUE, DBSIZE, ERASETAG, WATCHED, REQUESTID, SHARDPOOLS, GETREPLY, CANCELREQUEST ->
-                throw new CommandException("ERR " + type + " is not valid at this position");
+            case REQUIRE,
+                    REQUIREVERSION,
+                    REQUIRELEN,
+                    REQUIREVALUE,
+                    DBSIZE,
+                    ERASETAG,
+                    WATCHED,
+                    REQUESTID,
+                    SHARDPOOLS,
+                    GETREPLY,
+                    CANCELREQUEST -> throw new CommandException("ERR " + type + " is not valid at this position");
             case TXNPREPARE, TXNDECIDE, TXNQUERY, TXNRESOLVE, TXNFORGET ->
                 throw new IllegalArgumentException("type=" + type + " needs a CommitExecution");
         }
@@ -137,10 +176,16 @@ case DEL, UNLINK, MEMORY, SHARDCOUNT, EXISTS, TYPE, KEYVERSION, SCAN, SHARDSCAN,
             }
             reply.writeOk();
             return switch (step.type()) {
-case REQUIRE -> HashCommands.evaluateGuard(arguments, loadHash(arguments[1]));
-case REQUIRELEN -> GuardOperator.parseLengthOperator(arguments).compareIntegers(loadHash(arguments[1]).getFieldCount(), Arguments.parseInteger(arguments[3]));
-case REQUIREVALUE -> StringCommands.hasValue(keyspace, getSavedKeyspace().loadKey(arguments[1]), arguments[3]) == (GuardOperator.parseValueOperator(arguments) == GuardOperator.EQ);
-default -> getSavedKeyspace().hasVersion(arguments[1], Arguments.parseInteger(arguments[2])); };
+                case REQUIRE -> HashCommands.evaluateGuard(arguments, loadHash(arguments[1]));
+                case REQUIRELEN ->
+                    GuardOperator.parseLengthOperator(arguments)
+                            .compareIntegers(
+                                    loadHash(arguments[1]).getFieldCount(), Arguments.parseInteger(arguments[3]));
+                case REQUIREVALUE ->
+                    StringCommands.hasValue(keyspace, getSavedKeyspace().loadKey(arguments[1]), arguments[3])
+                            == (GuardOperator.parseValueOperator(arguments) == GuardOperator.EQ);
+                default -> getSavedKeyspace().hasVersion(arguments[1], Arguments.parseInteger(arguments[2]));
+            };
         } catch (CommandException error) {
             throw new CommandException("TXNABORT " + index + " " + error.getMessage());
         }

@@ -3,8 +3,6 @@ package io.shardgate.commands.execution;
 import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.Keyspace;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.ExpireOptions;
 import io.shardgate.protocol.command.ExpiryTime;

@@ -36,16 +36,23 @@ final class HashCommands {
                 reply.writeFlag(
                         Arrays.equals(hash.getField(arguments[2]), arguments[3]) && hash.removeField(arguments[2]));
             case HINCRBYFLOAT -> {
- byte[] sum = Counters.addFloat(hash.getField(arguments[2]), arguments[3], "ERR hash value is not a float", reply.getBudget());
- hash.putField(arguments[2], sum);
- reply.writeValue(sum);
-}
-case HGETDEL -> {
- reply.getWriter().writeArrayHeader(arguments.length - 4L);
- for (int i = 4; i < arguments.length; i++) { reply.writeValue(hash.getField(arguments[i])); hash.removeField(arguments[i]); }
-}
-case HSTRLEN -> { byte[] value = hash.getField(arguments[2]); reply.writeInteger(value == null ? 0 : value.length); }
-case HGET -> reply.writeValue(hash.getField(arguments[2]));
+                byte[] sum = Counters.addFloat(
+                        hash.getField(arguments[2]), arguments[3], "ERR hash value is not a float", reply.getBudget());
+                hash.putField(arguments[2], sum);
+                reply.writeValue(sum);
+            }
+            case HGETDEL -> {
+                reply.getWriter().writeArrayHeader(arguments.length - 4L);
+                for (int i = 4; i < arguments.length; i++) {
+                    reply.writeValue(hash.getField(arguments[i]));
+                    hash.removeField(arguments[i]);
+                }
+            }
+            case HSTRLEN -> {
+                byte[] value = hash.getField(arguments[2]);
+                reply.writeInteger(value == null ? 0 : value.length);
+            }
+            case HGET -> reply.writeValue(hash.getField(arguments[2]));
             case HMGET -> writeValues(hash, arguments, reply);
             case HEXISTS -> reply.writeFlag(hash.getField(arguments[2]) != null);
             case HLEN -> reply.writeInteger(hash.getFieldCount());
@@ -66,12 +73,12 @@ case HGET -> reply.writeValue(hash.getField(arguments[2]));
     static boolean evaluateGuard(byte[][] arguments, StoredHash hash) {
         byte[] value = hash.getField(arguments[2]);
         GuardOperator operator = GuardOperator.parseOperator(arguments);
-return switch (operator) {
+        return switch (operator) {
             case EXISTS -> value != null;
             case MISSING -> value == null;
             case EQ -> Arrays.equals(value, arguments[4]);
             case NE -> !Arrays.equals(value, arguments[4]);
-default -> operator.compareIntegers(Counters.parseField(value), Arguments.parseInteger(arguments[4]));
+            default -> operator.compareIntegers(Counters.parseField(value), Arguments.parseInteger(arguments[4]));
         };
     }
 

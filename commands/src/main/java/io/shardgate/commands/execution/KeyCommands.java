@@ -1,11 +1,11 @@
 package io.shardgate.commands.execution;
 
-import io.shardgate.commands.keyspace.StoredHash;
 import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.KeyScan;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.keyspace.StoredHash;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -24,8 +24,8 @@ final class KeyCommands {
         byte[][] arguments = command.arguments();
         switch (command.type()) {
             case MEMORY -> writeUsage(keyspace, keyspace.loadKey(arguments[2]), reply);
-case SHARDCOUNT -> reply.writeInteger(countKeys(arguments, keyspace));
-case DEL, UNLINK -> {
+            case SHARDCOUNT -> reply.writeInteger(countKeys(arguments, keyspace));
+            case DEL, UNLINK -> {
                 int deletedCount = 0;
                 for (byte[] key : command.getKeys()) {
                     deletedCount += keyspace.deleteKey(keyspace.loadKey(key)) ? 1 : 0;
@@ -72,23 +72,39 @@ case DEL, UNLINK -> {
     }
 
     /** Replies the bytes of the key, its field names and its values, before compression. */
-private static void writeUsage(Keyspace keyspace, KeyEntry entry, Reply reply) {
- if (entry.head() == null) { reply.writeValue(null); return; }
- long[] byteCount = {entry.key().length};
- if (entry.isHash()) { new StoredHash(keyspace, entry).visitFields((name, value) -> byteCount[0] += name.length + value.get().length); }
- else { byteCount[0] += StringCommands.measureValue(keyspace, entry); }
- reply.writeInteger(byteCount[0]);
-}
+    private static void writeUsage(Keyspace keyspace, KeyEntry entry, Reply reply) {
+        if (entry.head() == null) {
+            reply.writeValue(null);
+            return;
+        }
+        long[] byteCount = {entry.key().length};
+        if (entry.isHash()) {
+            new StoredHash(keyspace, entry)
+                    .visitFields((name, value) -> byteCount[0] += name.length + value.get().length);
+        } else {
+            byteCount[0] += StringCommands.measureValue(keyspace, entry);
+        }
+        reply.writeInteger(byteCount[0]);
+    }
 
-private static long countKeys(byte[][] arguments, Keyspace keyspace) {
- long[] keyCount = {0};
- KeyScan.scanKeys(keyspace, ScanCursors.computePosition(parseSlot(arguments[1]), 0), ScanCursors.computePosition(parseSlot(arguments[2]), -1), (_, _, _, _) -> { keyCount[0]++; return true; });
- return keyCount[0];
-}
+    private static long countKeys(byte[][] arguments, Keyspace keyspace) {
+        long[] keyCount = {0};
+        KeyScan.scanKeys(
+                keyspace,
+                ScanCursors.computePosition(parseSlot(arguments[1]), 0),
+                ScanCursors.computePosition(parseSlot(arguments[2]), -1),
+                (_, _, _, _) -> {
+                    keyCount[0]++;
+                    return true;
+                });
+        return keyCount[0];
+    }
 
-private static int parseSlot(byte[] argument) { return Math.clamp(Arguments.parseInteger(argument), 0, Slots.SLOT_COUNT - 1); }
+    private static int parseSlot(byte[] argument) {
+        return Math.clamp(Arguments.parseInteger(argument), 0, Slots.SLOT_COUNT - 1);
+    }
 
-private static int scanHashTag(byte[][] arguments, Keyspace keyspace, Reply reply) {
+    private static int scanHashTag(byte[][] arguments, Keyspace keyspace, Reply reply) {
         ScanOptions options = ScanOptions.parseKeyScanOptions(arguments, 2);
         byte[] hashTag = options.findHashTag();
         if (hashTag == null) {

@@ -1,9 +1,5 @@
 package io.shardgate.commands.execution;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.shardgate.protocol.command.ExtendedFloats;
-import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.Keyspace;
@@ -11,15 +7,21 @@ import io.shardgate.commands.keyspace.StoredString;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.ExpiryTime;
+import io.shardgate.protocol.command.ExtendedFloats;
 import io.shardgate.protocol.command.SetOptions;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The commands on strings. Each one fails, if at all, before it changes a row. */
 final class StringCommands {
     private StringCommands() {}
 
-    static void executeCommand(DataCommand command, Keyspace keyspace, Reply reply) { CommandType type = command.type(); byte[][] arguments = command.arguments();
+    static void executeCommand(DataCommand command, Keyspace keyspace, Reply reply) {
+        CommandType type = command.type();
+        byte[][] arguments = command.arguments();
         switch (type) {
             case GET -> writeValue(keyspace, keyspace.loadKey(arguments[1]), reply);
             case MGET -> getValues(arguments, keyspace, reply);
@@ -27,19 +29,30 @@ final class StringCommands {
             case SETEX, PSETEX ->
                 setValue(keyspace, arguments[1], arguments[3], SetOptions.parseTimeArgument(type, arguments), reply);
             case GETSET -> setValue(keyspace, arguments[1], arguments[2], SetOptions.GET, reply);
-case SETNX, MSETNX -> reply.writeFlag(setValues(command, SetOptions.NX, keyspace));
-case MSETEX -> reply.writeFlag(setValues(command, SetOptions.parseOptionsAfterPairs(arguments), keyspace));
-case MSET -> { setValues(command, SetOptions.NONE, keyspace); reply.writeOk(); }
-case GETDEL -> { KeyEntry entry = keyspace.loadKey(arguments[1]); writeValue(keyspace, entry, reply); keyspace.deleteKey(entry); }
-case DELIFEQ -> { KeyEntry entry = keyspace.loadKey(arguments[1]); reply.writeFlag(hasValue(keyspace, entry, arguments[2]) && keyspace.deleteKey(entry)); }
-case STRLEN -> reply.writeInteger(measureValue(keyspace, keyspace.loadKey(arguments[1])));
-case INCRBYFLOAT -> {
- KeyEntry entry = keyspace.loadKey(arguments[1]);
- byte[] sum = Counters.addFloat(findValue(keyspace, entry), arguments[2], ExtendedFloats.NOT_FLOAT_ERROR, reply.getBudget());
- StoredString.saveValue(keyspace, entry, sum);
- reply.writeValue(sum);
-}
-case GETEX -> {
+            case SETNX, MSETNX -> reply.writeFlag(setValues(command, SetOptions.NX, keyspace));
+            case MSETEX -> reply.writeFlag(setValues(command, SetOptions.parseOptionsAfterPairs(arguments), keyspace));
+            case MSET -> {
+                setValues(command, SetOptions.NONE, keyspace);
+                reply.writeOk();
+            }
+            case GETDEL -> {
+                KeyEntry entry = keyspace.loadKey(arguments[1]);
+                writeValue(keyspace, entry, reply);
+                keyspace.deleteKey(entry);
+            }
+            case DELIFEQ -> {
+                KeyEntry entry = keyspace.loadKey(arguments[1]);
+                reply.writeFlag(hasValue(keyspace, entry, arguments[2]) && keyspace.deleteKey(entry));
+            }
+            case STRLEN -> reply.writeInteger(measureValue(keyspace, keyspace.loadKey(arguments[1])));
+            case INCRBYFLOAT -> {
+                KeyEntry entry = keyspace.loadKey(arguments[1]);
+                byte[] sum = Counters.addFloat(
+                        findValue(keyspace, entry), arguments[2], ExtendedFloats.NOT_FLOAT_ERROR, reply.getBudget());
+                StoredString.saveValue(keyspace, entry, sum);
+                reply.writeValue(sum);
+            }
+            case GETEX -> {
                 SetOptions options = SetOptions.parseOptions(type, arguments, 2);
                 KeyEntry entry = keyspace.loadKey(arguments[1]);
                 writeValue(keyspace, entry, reply);
@@ -88,20 +101,32 @@ case GETEX -> {
 
     /** Throws {@code WRONGTYPE} for a hash. An absent key has no value. */
     static boolean hasValue(Keyspace keyspace, KeyEntry entry, byte[] expectedValue) {
-        return Arrays.equals(findValue(keyspace, entry), expectedValue); }
+        return Arrays.equals(findValue(keyspace, entry), expectedValue);
+    }
 
-static int measureValue(Keyspace keyspace, KeyEntry entry) { entry.checkType(false); return entry.head() == null ? 0 : StoredString.computeLength(StoredString.loadChunks(keyspace, entry)); }
+    static int measureValue(Keyspace keyspace, KeyEntry entry) {
+        entry.checkType(false);
+        return entry.head() == null ? 0 : StoredString.computeLength(StoredString.loadChunks(keyspace, entry));
+    }
 
-private static byte @Nullable [] findValue(Keyspace keyspace, KeyEntry entry) { entry.checkType(false); return entry.head() == null ? null : StoredString.loadValue(keyspace, entry); }
+    private static byte @Nullable [] findValue(Keyspace keyspace, KeyEntry entry) {
+        entry.checkType(false);
+        return entry.head() == null ? null : StoredString.loadValue(keyspace, entry);
+    }
 
-/** Sets all keys of {@code command} or none, and returns whether it has set them. */
-private static boolean setValues(DataCommand command, SetOptions options, Keyspace keyspace) {
- List<byte[]> keys = command.getKeys();
- if ((options.requiresAbsentKey() || options.requiresExistingKey()) && !keys.stream().allMatch(key -> meetsCondition(keyspace, keyspace.loadKey(key), options))) { return false; }
- int firstValueIndex = command.type().getLayout().getFirstKeyIndex() + 1;
- for (int i = 0; i < keys.size(); i++) { saveValue(keyspace, keyspace.loadKey(keys.get(i)), command.arguments()[firstValueIndex + 2 * i], options); }
- return true;
-}
+    /** Sets all keys of {@code command} or none, and returns whether it has set them. */
+    private static boolean setValues(DataCommand command, SetOptions options, Keyspace keyspace) {
+        List<byte[]> keys = command.getKeys();
+        if ((options.requiresAbsentKey() || options.requiresExistingKey())
+                && !keys.stream().allMatch(key -> meetsCondition(keyspace, keyspace.loadKey(key), options))) {
+            return false;
+        }
+        int firstValueIndex = command.type().getLayout().getFirstKeyIndex() + 1;
+        for (int i = 0; i < keys.size(); i++) {
+            saveValue(keyspace, keyspace.loadKey(keys.get(i)), command.arguments()[firstValueIndex + 2 * i], options);
+        }
+        return true;
+    }
 
     private static boolean meetsCondition(Keyspace keyspace, KeyEntry entry, SetOptions options) {
         byte[] expectedValue = options.expectedValue();

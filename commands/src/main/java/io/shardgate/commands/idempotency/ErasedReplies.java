@@ -1,14 +1,14 @@
 package io.shardgate.commands.idempotency;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import io.shardgate.protocol.Limits;
-import io.shardgate.commands.keyspace.SipHash;
-import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.keyspace.SipHash;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Hides and frees the stored replies of an erased hash tag. No record of that tag with a sequence below its erasure yields its reply, and
@@ -17,7 +17,8 @@ import io.shardgate.protocol.RespWriter;
  * <p>An expiring record does not tell its tag. It is therefore only hidden until it expires, and the stores are then purged a second time.
  */
 public final class ErasedReplies {
-    private static final byte[] ERASED_REPLY = RespWriter.encodeError(RequestIds.EXPIRED_ERROR_PREFIX + "its hash tag was erased");
+    private static final byte[] ERASED_REPLY =
+            RespWriter.encodeError(RequestIds.EXPIRED_ERROR_PREFIX + "its hash tag was erased");
     private static final byte[] PURGE_KEY = RowTables.createStartKey(RowTables.PURGE_REQUEST);
 
     private ErasedReplies() {}
@@ -36,8 +37,14 @@ public final class ErasedReplies {
             return true;
         });
         long sequence = rows.getSequence() + 1;
-        rows.putRow(createTagKey(hashTag), ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
-        requestPurge(rows, Arrays.stream(RetentionState.loadState(rows).batchEndsMillis()).max().orElse(0));
+        rows.putRow(
+                createTagKey(hashTag),
+                ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
+        requestPurge(
+                rows,
+                Arrays.stream(RetentionState.loadState(rows).batchEndsMillis())
+                        .max()
+                        .orElse(0));
     }
 
     /** Returns whether {@code key} is that of a row that begins with the sequence of its write. */
@@ -51,7 +58,9 @@ public final class ErasedReplies {
 
     static RequestRecord hideErasedReply(RowBuffer rows, byte[] hashTag, RequestRecord record) {
         ByteBuffer erasure = rows.findRecord(createTagKey(hashTag));
-        return erasure != null && record.sequence() < erasure.getLong(0) && record.hasResult() ? removeReply(record) : record;
+        return erasure != null && record.sequence() < erasure.getLong(0) && record.hasResult()
+                ? removeReply(record)
+                : record;
     }
 
     /** Must accompany each advance of the watermark. */
@@ -64,7 +73,12 @@ public final class ErasedReplies {
     }
 
     private static void requestPurge(RowBuffer rows, long lastBatchEndMillis) {
-        rows.putRow(PURGE_KEY, ByteBuffer.allocate(2 * Long.BYTES).putLong(rows.getSequence() + 1).putLong(lastBatchEndMillis).array());
+        rows.putRow(
+                PURGE_KEY,
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(rows.getSequence() + 1)
+                        .putLong(lastBatchEndMillis)
+                        .array());
     }
 
     private static RequestRecord removeReply(RequestRecord record) {
@@ -72,6 +86,10 @@ public final class ErasedReplies {
     }
 
     private static byte[] createTagKey(byte[] hashTag) {
-        return ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES).put(RowTables.ERASED_TAGS).putInt((int) (RowKeys.computeTagPosition(hashTag, false) >>> Integer.SIZE)).putLong(SipHash.computeHash(hashTag)).array();
+        return ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES)
+                .put(RowTables.ERASED_TAGS)
+                .putInt((int) (RowKeys.computeTagPosition(hashTag, false) >>> Integer.SIZE))
+                .putLong(SipHash.computeHash(hashTag))
+                .array();
     }
 }

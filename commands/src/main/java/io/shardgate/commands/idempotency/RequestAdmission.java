@@ -269,7 +269,12 @@ public final class RequestAdmission {
 
     private static Lookup findRecord(RowBuffer rows, byte[] hashTag, byte[] key, byte @Nullable [] annotationKey) {
         byte[] row = rows.copyRow(key);
-        return new Lookup(hashTag, key, row == null ? null : ErasedReplies.hideErasedReply(rows, hashTag, RequestRecord.decodeRow(key, row)), null, annotationKey);
+        return new Lookup(
+                hashTag,
+                key,
+                row == null ? null : ErasedReplies.hideErasedReply(rows, hashTag, RequestRecord.decodeRow(key, row)),
+                null,
+                annotationKey);
     }
 
     private static String formatExpiredError(long idMillis, RetentionState retention) {

@@ -66,7 +66,7 @@ public record RetentionState(long knownCutoffMillis, long watermarkMillis, long[
     RetentionState advanceWatermark(RowBuffer rows, long endMillis) {
         rows.discardRange(RequestKeys.createExpiringBound(watermarkMillis), RequestKeys.createExpiringBound(endMillis));
         ErasedReplies.handleFreedRecords(rows, watermarkMillis, endMillis);
-long[] remainingEnds = Arrays.stream(batchEndsMillis)
+        long[] remainingEnds = Arrays.stream(batchEndsMillis)
                 .filter(batchEndMillis -> batchEndMillis > endMillis)
                 .toArray();
         RetentionState state = new RetentionState(knownCutoffMillis, endMillis, remainingEnds);

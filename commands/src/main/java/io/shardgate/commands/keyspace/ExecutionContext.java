@@ -2,6 +2,7 @@ package io.shardgate.commands.keyspace;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.command.CommandException;
+
 /**
  * The inputs of an execution besides its arguments and the rows: equal contexts give equal results. Only the primary executes a
  * write, and it logs the effects, so no replica applies a write by its own clock.
@@ -22,6 +23,11 @@ public record ExecutionContext(long timeMillis, long deadlineBaseMillis, long ra
         return deadlineBaseMillis != 0;
     }
 
-/** Refuses a write whose rows of {@code feature} a member of an earlier release could not read. */
-public void checkFormatLevel(String feature) { if (!hasTime()) { throw new CommandException("ERR " + feature + " needs format level " + FormatLevels.EXPIRY + "; run shardgate cluster upgrade"); } }
+    /** Refuses a write whose rows of {@code feature} a member of an earlier release could not read. */
+    public void checkFormatLevel(String feature) {
+        if (!hasTime()) {
+            throw new CommandException("ERR " + feature + " needs format level " + FormatLevels.EXPIRY
+                    + "; run shardgate cluster upgrade");
+        }
+    }
 }

@@ -1,14 +1,14 @@
 package io.shardgate.commands.keyspace;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.shardgate.protocol.Slots;
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
 import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.ScanCursors;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -55,11 +55,19 @@ public final class KeyScan {
     }
 
     public static List<byte[]> listTagKeys(Keyspace keyspace, byte[] hashTag) {
-List<byte[]> keys = new ArrayList<>();
-scanKeys(keyspace, RowKeys.computeTagPosition(hashTag, false), RowKeys.computeTagPosition(hashTag, true), (_, key, _, _) -> {
- if (Arrays.equals(Slots.getHashTag(key), hashTag)) { keys.add(key); }
- return true; });
-return keys; }
+        List<byte[]> keys = new ArrayList<>();
+        scanKeys(
+                keyspace,
+                RowKeys.computeTagPosition(hashTag, false),
+                RowKeys.computeTagPosition(hashTag, true),
+                (_, key, _, _) -> {
+                    if (Arrays.equals(Slots.getHashTag(key), hashTag)) {
+                        keys.add(key);
+                    }
+                    return true;
+                });
+        return keys;
+    }
 
     private boolean visitHead(byte[] headKey, byte[] row) {
         FieldRows.Fragment last = FieldRows.listFragments(row).getLast();

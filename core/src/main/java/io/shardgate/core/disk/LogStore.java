@@ -29,9 +29,9 @@ public interface LogStore {
     void discardBefore(long index);
 
     /** Makes later entries go to another file, and makes {@link #discardBefore} delete the present files instead of reusing them. */
-default void rotateFiles() {}
+    default void rotateFiles() {}
 
-/** Frees the space of the discarded entries before it returns, even if that delays other writes to the device. */
+    /** Frees the space of the discarded entries before it returns, even if that delays other writes to the device. */
     void reclaimSpace();
 
     /** Returns about how much space the entries from {@code fromIndex}, inclusive, to {@code toIndex}, exclusive, take. */

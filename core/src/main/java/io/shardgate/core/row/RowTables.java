@@ -22,7 +22,7 @@ public final class RowTables {
     public static final byte DEADLINES = 'E';
     public static final byte FORMAT_1_FIELDS = 'F';
     public static final byte ERASED_TAGS = 'G';
-public static final byte HEADS = 'H';
+    public static final byte HEADS = 'H';
     public static final byte CHUNKS = 'J';
     public static final byte FORMAT_1_HEADS = 'K';
     /** Its changes describe a write to readers of the log. No store holds them. */
@@ -30,9 +30,9 @@ public static final byte HEADS = 'H';
 
     public static final byte PERMANENT_REQUESTS = 'P';
     /** Each change of its only row makes a store rewrite its files without their deleted rows. */
-public static final byte PURGE_REQUEST = 'Q';
+    public static final byte PURGE_REQUEST = 'Q';
 
-public static final byte RETENTION = 'R';
+    public static final byte RETENTION = 'R';
     public static final byte UNREFERENCED_CHUNKS = 'T';
 
     /** The intents and decisions of transactions on several slots. */

@@ -56,10 +56,11 @@ final class SegmentPool implements AutoCloseable {
     private final AtomicLong firstRetainedNumber = new AtomicLong();
     private volatile @Nullable Segment spare;
     private volatile boolean isSpareRequested;
-private long deletedRetiredNumber;
+    private long deletedRetiredNumber;
     private volatile double usedFraction;
-/** The files of this and all earlier segments are not reused. */
-private volatile long lastRetiredNumber;
+    /** The files of this and all earlier segments are not reused. */
+    private volatile long lastRetiredNumber;
+
     private volatile byte @Nullable [] pendingSummary;
 
     SegmentPool(SegmentIo io, Path directory, FileDeleter deleter, SegmentSizes sizes) {
@@ -148,9 +149,12 @@ private volatile long lastRetiredNumber;
     }
 
     /** Bounds the age of the discarded records that reused files retain. */
-void retireFiles() { lastRetiredNumber = segments.getLast().number(); thread.requestRun(); }
+    void retireFiles() {
+        lastRetiredNumber = segments.getLast().number();
+        thread.requestRun();
+    }
 
-/** Precedes a write that allocates {@code byteCount} bytes. */
+    /** Precedes a write that allocates {@code byteCount} bytes. */
     void provideSpace(long byteCount) {
         deleter.getReserve().releaseForData(byteCount);
     }
@@ -177,14 +181,25 @@ void retireFiles() { lastRetiredNumber = segments.getLast().number(); thread.req
                 removeOldestSegment();
             } else if (spare == null && isSpareRequested) {
                 prepareSpare();
-            } else { deleteRetiredFiles(); return; } } }
+            } else {
+                deleteRetiredFiles();
+                return;
+            }
+        }
+    }
 
-private synchronized void deleteRetiredFiles() throws IOException {
- long retiredNumber = lastRetiredNumber;
- if (retiredNumber == deletedRetiredNumber) { return; }
- for (Path path : listFiles(FREE_SUFFIX)) { if (path.compareTo(getPath(retiredNumber, FREE_SUFFIX)) <= 0) { deleter.deleteDurably(path); } }
- deletedRetiredNumber = retiredNumber;
-}
+    private synchronized void deleteRetiredFiles() throws IOException {
+        long retiredNumber = lastRetiredNumber;
+        if (retiredNumber == deletedRetiredNumber) {
+            return;
+        }
+        for (Path path : listFiles(FREE_SUFFIX)) {
+            if (path.compareTo(getPath(retiredNumber, FREE_SUFFIX)) <= 0) {
+                deleter.deleteDurably(path);
+            }
+        }
+        deletedRetiredNumber = retiredNumber;
+    }
 
     /** Each removal is durable before the next, so that a crash cannot leave a gap. */
     private synchronized void removeOldestSegment() throws IOException {
@@ -193,7 +208,9 @@ private synchronized void deleteRetiredFiles() throws IOException {
             return;
         } else if (!DurableFiles.isPresent(segment.path())) {
             DurableFiles.syncDirectory(directory); // An earlier attempt failed after its rename.
-        } else if (segment.number() > lastRetiredNumber && isRecyclable(segment.path()) && listFiles(FREE_SUFFIX).size() < computeFreeFileLimit()) {
+        } else if (segment.number() > lastRetiredNumber
+                && isRecyclable(segment.path())
+                && listFiles(FREE_SUFFIX).size() < computeFreeFileLimit()) {
             DurableFiles.renameFile(segment.path(), getPath(segment.number(), FREE_SUFFIX));
         } else {
             deleter.deleteDurably(segment.path());

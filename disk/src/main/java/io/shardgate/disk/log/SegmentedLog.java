@@ -33,7 +33,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     private final SegmentWriter writer;
     private final CloseGuard guard = new CloseGuard("log");
     private @Nullable Exception writeFailure;
-private boolean isRotationRequested;
+    private boolean isRotationRequested;
 
     /** Absent if an earlier process began the current segment, or that has a truncation or a reset. */
     private @Nullable SegmentSummary summary;
@@ -111,10 +111,14 @@ private boolean isRotationRequested;
     }
 
     @Override
-public void rotateFiles() { isRotationRequested = true; pool.retireFiles(); requestSpareIfDue(); }
+    public void rotateFiles() {
+        isRotationRequested = true;
+        pool.retireFiles();
+        requestSpareIfDue();
+    }
 
-@Override
-public void reclaimSpace() {
+    @Override
+    public void reclaimSpace() {
         try {
             pool.reclaimSpace();
         } catch (IOException e) {
@@ -182,7 +186,9 @@ public void reclaimSpace() {
     private void requestSpareIfDue() {
         Segment segment = writer.getSegment();
         pool.setUsedFraction((double) writer.getEndOffset() / segment.capacityBytes());
-        long dueOffset = segment.number() == SegmentPool.FIRST_SEGMENT_NUMBER && !isRotationRequested ? segment.capacityBytes() / 4 : 0;
+        long dueOffset = segment.number() == SegmentPool.FIRST_SEGMENT_NUMBER && !isRotationRequested
+                ? segment.capacityBytes() / 4
+                : 0;
         if (writer.getEndOffset() > Math.max(dueOffset, Segment.FIRST_RECORD_OFFSET)) {
             pool.requestSpare();
         }
@@ -199,13 +205,14 @@ public void reclaimSpace() {
             pool.prepareSpare();
         }
         if (endOffset > Segment.FIRST_RECORD_OFFSET
-                && (isRotationRequested || endOffset + batchBytes > writer.getSegment().capacityBytes())) {
+                && (isRotationRequested
+                        || endOffset + batchBytes > writer.getSegment().capacityBytes())) {
             Segment spare = pool.takeSpare();
             if (spare != null) {
                 pool.setPendingSummary(summary == null ? null : summary.encodeSummary(endOffset));
                 summary = new SegmentSummary(writer.getNextRecordNumber());
                 writer.switchSegment(spare);
-isRotationRequested = false;
+                isRotationRequested = false;
             }
         }
     }

@@ -1,7 +1,5 @@
 package io.shardgate.disk.store;
 
-import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteOptions;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
@@ -12,6 +10,8 @@ import java.util.function.IntSupplier;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteOptions;
 
 /**
  * Stores a large request record as a header and parts. RocksDB copies a value several times in a flush, and a compaction holds
@@ -93,22 +93,27 @@ final class RecordSplitter {
     }
 
     /** Deletes the parts of the permanent records that an erasure has replaced. */
-static void deleteOrphanedParts(RocksDB database, WriteOptions writeOptions) throws RocksDBException {
- try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false); RocksIterator iterator = database.newIterator(options)) {
-  for (iterator.seek(RowTables.createStartKey(RowTables.PERMANENT_REQUESTS)); iterator.isValid() && iterator.key()[0] == RowTables.PERMANENT_REQUESTS; iterator.next()) {
-   byte[] key = iterator.key();
-   if (isPartKey(key)) {
-    byte[] recordKey = Arrays.copyOf(key, key[PADDED_KEY_BYTES] & 0xFF);
-    byte[] record = database.get(options, recordKey);
-    // The header of a new record follows its parts.
-    if (record != null && !isHeader(recordKey, record)) { database.delete(writeOptions, key); }
-   }
-  }
-  iterator.status();
- }
-}
+    static void deleteOrphanedParts(RocksDB database, WriteOptions writeOptions) throws RocksDBException {
+        try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+                RocksIterator iterator = database.newIterator(options)) {
+            for (iterator.seek(RowTables.createStartKey(RowTables.PERMANENT_REQUESTS));
+                    iterator.isValid() && iterator.key()[0] == RowTables.PERMANENT_REQUESTS;
+                    iterator.next()) {
+                byte[] key = iterator.key();
+                if (isPartKey(key)) {
+                    byte[] recordKey = Arrays.copyOf(key, key[PADDED_KEY_BYTES] & 0xFF);
+                    byte[] record = database.get(options, recordKey);
+                    // The header of a new record follows its parts.
+                    if (record != null && !isHeader(recordKey, record)) {
+                        database.delete(writeOptions, key);
+                    }
+                }
+            }
+            iterator.status();
+        }
+    }
 
-/** The result starts with {@code key}, so the range that frees an expired record covers its parts. */
+    /** The result starts with {@code key}, so the range that frees an expired record covers its parts. */
     private static byte[] createPartKey(byte[] key, byte[] header, int offset) {
         return ByteBuffer.allocate(PART_KEY_BYTES)
                 .put(key)

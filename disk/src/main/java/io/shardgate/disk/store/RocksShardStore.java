@@ -32,7 +32,7 @@ final class RocksShardStore implements ShardStore {
     private final StoreWriter writer;
     private final RowFolder folder;
     private final StoreCompactor compactor;
-private final StorePurger purger;
+    private final StorePurger purger;
     private final Set<RocksStoreSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
     RocksShardStore(StoreId storeId, Path directory, boolean isNew, StoreContext context, Runnable closeListener)
@@ -50,7 +50,7 @@ private final StorePurger purger;
             writer = new StoreWriter(context, database, sizes, loader);
             folder = new RowFolder(database, context.compressor(), loader, writer);
             compactor = new StoreCompactor(resources, calls, writer, sizes, folder);
-purger = new StorePurger(context, calls, writer, folder, compactor);
+            purger = new StorePurger(context, calls, writer, folder, compactor);
             sizes.updateSizes();
         } catch (RocksDBException | RuntimeException e) {
             RocksDatabaseCloser.closeDatabase(database);
@@ -187,9 +187,11 @@ purger = new StorePurger(context, calls, writer, folder, compactor);
         return sizes;
     }
 
-    StorePurger getPurger() { return purger; }
+    StorePurger getPurger() {
+        return purger;
+    }
 
-StoreCompactor getCompactor() {
+    StoreCompactor getCompactor() {
         return compactor;
     }
 

@@ -254,7 +254,7 @@ public final class StoreCatalog implements AutoCloseable {
                 new RocksShardStore(storeId, path, isNew, context, () -> openStoresById.remove(storeId));
         openStoresById.put(storeId, store);
         context.maintenance().recordWrite(0);
-context.maintenance().schedulePurge();
+        context.maintenance().schedulePurge();
         return store;
     }
 

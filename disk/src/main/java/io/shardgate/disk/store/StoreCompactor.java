@@ -146,13 +146,13 @@ final class StoreCompactor {
     }
 
     /** Returns whether the table files are free of every deleted or overwritten row that was flushed before the call. */
-boolean removeAllGarbage() throws RocksDBException {
- long sequenceNumber = database.getLatestSequenceNumber();
- waitForEarlierSnapshots();
- return !hasSnapshotBefore(sequenceNumber) && compactAllFiles();
-}
+    boolean removeAllGarbage() throws RocksDBException {
+        long sequenceNumber = database.getLatestSequenceNumber();
+        waitForEarlierSnapshots();
+        return !hasSnapshotBefore(sequenceNumber) && compactAllFiles();
+    }
 
-private Garbage estimateGarbage() throws RocksDBException {
+    private Garbage estimateGarbage() throws RocksDBException {
         double minRatio = Math.max(LOW_SPACE_GARBAGE_RATIO, (double) MIN_GARBAGE_BYTES / sizes.getSizeBytes());
         Options options = resources.getInspectOptions();
         return new Garbage(
@@ -205,12 +205,16 @@ private Garbage estimateGarbage() throws RocksDBException {
     }
 
     /** A null key leaves that end of the range open. Returns false if a step lacked space, or the store is closed. */
-private synchronized boolean compactRange(byte @Nullable [] fromKey, byte @Nullable [] toKey) throws RocksDBException { boolean isComplete = false; manualCompactionCount.incrementAndGet();
+    private synchronized boolean compactRange(byte @Nullable [] fromKey, byte @Nullable [] toKey)
+            throws RocksDBException {
+        boolean isComplete = false;
+        manualCompactionCount.incrementAndGet();
         try (CompactRangeOptions options = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             if (!calls.getGuard().isClosed()) {
-                database.compactRange(database.getDefaultColumnFamily(), fromKey, toKey, options); isComplete = true;
+                database.compactRange(database.getDefaultColumnFamily(), fromKey, toKey, options);
+                isComplete = true;
             }
         } catch (RocksDBException e) {
             if (!RocksErrors.isCompactionTooLarge(e)) {
@@ -218,6 +222,9 @@ private synchronized boolean compactRange(byte @Nullable [] fromKey, byte @Nulla
             }
             estimatedSequence = -1;
         } finally {
-            manualCompactionCount.decrementAndGet(); } sizes.updateSizes(); return isComplete;
+            manualCompactionCount.decrementAndGet();
+        }
+        sizes.updateSizes();
+        return isComplete;
     }
 }

@@ -20,9 +20,9 @@ final class StoreMaintenance implements AutoCloseable {
     private static final Duration BACKLOG_UPDATE_DELAY = Duration.ofMillis(50);
 
     /** Purges take at most a tenth of the time, however many erasures there are. */
-private static final int PURGE_PAUSE_FACTOR = 9;
+    private static final int PURGE_PAUSE_FACTOR = 9;
 
-private static final int CHECKS_PER_BUDGET = 16;
+    private static final int CHECKS_PER_BUDGET = 16;
     private static final Duration BACKLOG_CHECK_DELAY = Duration.ofMillis(500);
     private static final Duration LOW_SPACE_CLEANUP_DELAY = Duration.ofSeconds(2);
     /** RocksDB delays writes, and so deletions, from this backlog. */
@@ -45,7 +45,7 @@ private static final int CHECKS_PER_BUDGET = 16;
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
     private final BackgroundThread backlogThread = new BackgroundThread("store-backlog", this::shrinkBacklogs);
     private final BackgroundThread purgeThread = new BackgroundThread("store-purge", this::purgeStores);
-/** The other threads may be waiting for the flush that a clock step has stopped. */
+    /** The other threads may be waiting for the flush that a clock step has stopped. */
     private final BackgroundThread clockThread = new BackgroundThread("store-clock", this::updateWriteRate);
 
     /** The part of the reserve that compactions leave for the log of deletions. Another program may take whatever is released. */
@@ -76,9 +76,11 @@ private static final int CHECKS_PER_BUDGET = 16;
         cleanupThread.requestDelayedRun(idleDelay);
     }
 
-    void schedulePurge() { purgeThread.requestDelayedRun(idleDelay); }
+    void schedulePurge() {
+        purgeThread.requestDelayedRun(idleDelay);
+    }
 
-SpaceReserve getReserve() {
+    SpaceReserve getReserve() {
         return reserve;
     }
 
@@ -134,7 +136,7 @@ SpaceReserve getReserve() {
     @Override
     public void close() {
         purgeThread.close();
-clockThread.close();
+        clockThread.close();
         backlogThread.close();
         reclaimThread.close();
         pollThread.close();
@@ -173,13 +175,14 @@ clockThread.close();
     }
 
     private void purgeStores() {
-for (RocksShardStore store : openStores) {
- long startNanos = System.nanoTime();
- store.getPurger().purgeIfRequested();
- purgeThread.pauseThread(Duration.ofNanos(PURGE_PAUSE_FACTOR * (System.nanoTime() - startNanos)));
-} }
+        for (RocksShardStore store : openStores) {
+            long startNanos = System.nanoTime();
+            store.getPurger().purgeIfRequested();
+            purgeThread.pauseThread(Duration.ofNanos(PURGE_PAUSE_FACTOR * (System.nanoTime() - startNanos)));
+        }
+    }
 
-private void shrinkBacklogs() {
+    private void shrinkBacklogs() {
         openStores.stream()
                 .filter(store -> store.getSizes().getBacklog() > 0)
                 .forEach(store -> store.getCompactor().shrinkLevelZero());

@@ -1,11 +1,11 @@
 package io.shardgate.disk.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Arrays;
-import org.rocksdb.WriteOptions;
-import org.rocksdb.RocksDB;
 import io.shardgate.core.row.RowTables;
+import java.util.Arrays;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites a store's files after an erasure. A copy of the {@link RowTables#PURGE_REQUEST} row under a key of the store's own proves that the files
@@ -22,7 +22,8 @@ final class StorePurger {
     private final RowFolder folder;
     private final StoreCompactor compactor;
 
-    StorePurger(StoreContext context, StoreCalls calls, StoreWriter writer, RowFolder folder, StoreCompactor compactor) {
+    StorePurger(
+            StoreContext context, StoreCalls calls, StoreWriter writer, RowFolder folder, StoreCompactor compactor) {
         this.context = context;
         this.calls = calls;
         this.writer = writer;

@@ -67,7 +67,9 @@ final class StoreWriter {
         sizes.markStale();
         maintenance.recordWrite(encodedBatch.length);
         maintenance.scheduleCleanup();
-if (changes.stream().anyMatch(change -> change.key()[0] == RowTables.PURGE_REQUEST)) { maintenance.schedulePurge(); }
+        if (changes.stream().anyMatch(change -> change.key()[0] == RowTables.PURGE_REQUEST)) {
+            maintenance.schedulePurge();
+        }
     }
 
     /** Passes the applied sequence to {@code function}. RocksDB holds exactly the batches up to it during that call. */

@@ -1,7 +1,5 @@
 package io.shardgate.disk.log;
 
-import java.time.Duration;
-import io.shardgate.disk.DiskFixtures;
 import static io.shardgate.disk.DiskFixtures.invertByte;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.disk.DiskFixtures;
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -176,15 +176,19 @@ class SegmentFilesTest extends LogTestBase {
         void syncFile(FileChannel channel) {}
     }
 
-@Test
-void rotationDeletesTheFilesThatWaitForReuse() throws IOException {
- SegmentedLog log = fixture.openLog();
- fixture.fillSegments(6);
- log.discardBefore(log.getLastIndex());
- await().atMost(Duration.ofMinutes(2)).until(() -> !DiskFixtures.listFiles(fixture.getDirectory(), ".free").isEmpty());
+    @Test
+    void rotationDeletesTheFilesThatWaitForReuse() throws IOException {
+        SegmentedLog log = fixture.openLog();
+        fixture.fillSegments(6);
+        log.discardBefore(log.getLastIndex());
+        await().atMost(Duration.ofMinutes(2))
+                .until(() ->
+                        !DiskFixtures.listFiles(fixture.getDirectory(), ".free").isEmpty());
 
- log.rotateFiles();
+        log.rotateFiles();
 
- await().atMost(Duration.ofMinutes(2)).until(() -> DiskFixtures.listFiles(fixture.getDirectory(), ".free").isEmpty());
-}
+        await().atMost(Duration.ofMinutes(2))
+                .until(() ->
+                        DiskFixtures.listFiles(fixture.getDirectory(), ".free").isEmpty());
+    }
 }

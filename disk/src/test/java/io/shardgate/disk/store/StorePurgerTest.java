@@ -2,19 +2,20 @@ package io.shardgate.disk.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
+
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
-import io.shardgate.core.disk.StoreId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StorePurgerTest {
     private static final StoreId STORE_ID = new StoreId(0, 0);
@@ -28,7 +29,11 @@ class StorePurgerTest {
             store.applyBatch(List.of(RowChange.createChange(KEY, EMAIL.getBytes(ISO_8859_1))), 1);
             store.flushStore();
             StoreSnapshot snapshot = store.openSnapshot();
-            store.applyBatch(List.of(RowChange.createChange(KEY, null), RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[16])), 2);
+            store.applyBatch(
+                    List.of(
+                            RowChange.createChange(KEY, null),
+                            RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[16])),
+                    2);
             store.getPurger().purgeIfRequested();
             assertThat(snapshot.getRow(KEY)).asString().isEqualTo(EMAIL);
             snapshot.closeSnapshot();
@@ -42,11 +47,14 @@ class StorePurgerTest {
 
     private static Set<String> purgeAndReadTables(Path directory) throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
-            ((RocksShardStore) fixture.catalog().openStore(STORE_ID)).getPurger().purgeIfRequested();
+            ((RocksShardStore) fixture.catalog().openStore(STORE_ID))
+                    .getPurger()
+                    .purgeIfRequested();
         }
         Set<String> tables = new HashSet<>();
         try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.filter(path -> path.toString().endsWith(".sst")).toList()) {
+            for (Path path :
+                    paths.filter(path -> path.toString().endsWith(".sst")).toList()) {
                 tables.add(path.getFileName() + Files.readString(path, ISO_8859_1));
             }
         }

@@ -1,10 +1,10 @@
 package io.shardgate.protocol.command;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads keywords and numbers from arguments by Redis's rules. */
@@ -12,8 +12,9 @@ public final class Arguments {
     public static final String SYNTAX_ERROR = "ERR syntax error";
     public static final String NOT_INTEGER_ERROR = "ERR value is not an integer or out of range";
 
-    private static final List<String> SCRIPT_COMMANDS = List.of("EVAL", "EVAL_RO", "EVALSHA", "EVALSHA_RO", "SCRIPT", "FCALL", "FCALL_RO", "FUNCTION");
-private static final int MAX_QUOTED_BYTES = 128;
+    private static final List<String> SCRIPT_COMMANDS =
+            List.of("EVAL", "EVAL_RO", "EVALSHA", "EVALSHA_RO", "SCRIPT", "FCALL", "FCALL_RO", "FUNCTION");
+    private static final int MAX_QUOTED_BYTES = 128;
     private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
     private Arguments() {}
@@ -84,8 +85,10 @@ private static final int MAX_QUOTED_BYTES = 128;
     }
 
     /** Returns Redis's error text for a command that does not exist. A script gets another, because Redisson would resend it forever. */
-public static String formatUnknownCommandError(byte[][] arguments) {
-if (SCRIPT_COMMANDS.stream().anyMatch(name -> isKeyword(arguments[0], name))) { return "ERR scripts are not supported; use TXN, or DELIFEQ to release a lock"; }
+    public static String formatUnknownCommandError(byte[][] arguments) {
+        if (SCRIPT_COMMANDS.stream().anyMatch(name -> isKeyword(arguments[0], name))) {
+            return "ERR scripts are not supported; use TXN, or DELIFEQ to release a lock";
+        }
         StringBuilder quoted = new StringBuilder();
         for (int i = 1; i < arguments.length && quoted.length() < MAX_QUOTED_BYTES; i++) {
             quoted.append(quoteArgument(arguments[i], MAX_QUOTED_BYTES - quoted.length()))

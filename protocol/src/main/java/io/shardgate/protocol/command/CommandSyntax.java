@@ -24,13 +24,15 @@ final class CommandSyntax {
         if (!Arguments.isKeyword(arguments[2], "FIELDS")) {
             throw new CommandException(Arguments.SYNTAX_ERROR);
         } else if (Arguments.parseInteger(arguments[3]) != arguments.length - 4L) {
-            throw new CommandException("ERR numfields should be greater than 0 and match the provided number of fields");
+            throw new CommandException(
+                    "ERR numfields should be greater than 0 and match the provided number of fields");
         }
     }
 
     static void checkMemorySubcommand(byte[][] arguments) {
         if (!Arguments.isKeyword(arguments[1], "USAGE")) {
-            throw new CommandException("ERR unknown subcommand " + Arguments.quoteArgument(arguments[1]) + ". MEMORY supports USAGE.");
+            throw new CommandException(
+                    "ERR unknown subcommand " + Arguments.quoteArgument(arguments[1]) + ". MEMORY supports USAGE.");
         } else if (arguments.length < 3) {
             throw new CommandException(Arguments.formatArityError("memory|usage"));
         }
@@ -38,7 +40,9 @@ final class CommandSyntax {
 
     static void checkMemoryOptions(byte[][] arguments) {
         for (int i = 3; i < arguments.length; i += 2) {
-            if (!Arguments.isKeyword(arguments[i], "SAMPLES") || i + 1 == arguments.length || Arguments.parseInteger(arguments[i + 1]) < 0) {
+            if (!Arguments.isKeyword(arguments[i], "SAMPLES")
+                    || i + 1 == arguments.length
+                    || Arguments.parseInteger(arguments[i + 1]) < 0) {
                 throw new CommandException(Arguments.SYNTAX_ERROR);
             }
         }
@@ -47,7 +51,8 @@ final class CommandSyntax {
     /** A key in place of its tag would erase more than its caller expects. */
     static void checkHashTag(byte[] hashTag) {
         if (Slots.getHashTag(hashTag).length != hashTag.length) {
-            throw new CommandException("ERR ERASETAG takes a hash tag without braces, not " + Arguments.quoteArgument(hashTag));
+            throw new CommandException(
+                    "ERR ERASETAG takes a hash tag without braces, not " + Arguments.quoteArgument(hashTag));
         }
     }
 }

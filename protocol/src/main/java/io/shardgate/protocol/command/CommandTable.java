@@ -75,16 +75,20 @@ public final class CommandTable {
     public static void checkSyntax(DataCommand command) {
         byte[][] arguments = command.arguments();
         switch (command.type()) {
-            case MSET, MSETNX -> { if (arguments.length % 2 == 0) { throw createArityError(command.type()); } }
-case MSETEX -> SetOptions.parseOptionsAfterPairs(arguments);
-case HGETDEL -> CommandSyntax.checkFieldCount(arguments);
-case HRANDFIELD -> RandomFieldOptions.parseOptions(arguments);
-case HINCRBYFLOAT -> ExtendedFloats.checkFiniteIncrement(arguments[3]);
-case MEMORY -> CommandSyntax.checkMemoryOptions(arguments);
-case ERASETAG -> CommandSyntax.checkHashTag(arguments[1]);
-case REQUIRELEN -> GuardOperator.parseLengthOperator(arguments);
-case REQUIREVALUE -> GuardOperator.parseValueOperator(arguments);
-case HSET, HMSET -> {
+            case MSET, MSETNX -> {
+                if (arguments.length % 2 == 0) {
+                    throw createArityError(command.type());
+                }
+            }
+            case MSETEX -> SetOptions.parseOptionsAfterPairs(arguments);
+            case HGETDEL -> CommandSyntax.checkFieldCount(arguments);
+            case HRANDFIELD -> RandomFieldOptions.parseOptions(arguments);
+            case HINCRBYFLOAT -> ExtendedFloats.checkFiniteIncrement(arguments[3]);
+            case MEMORY -> CommandSyntax.checkMemoryOptions(arguments);
+            case ERASETAG -> CommandSyntax.checkHashTag(arguments[1]);
+            case REQUIRELEN -> GuardOperator.parseLengthOperator(arguments);
+            case REQUIREVALUE -> GuardOperator.parseValueOperator(arguments);
+            case HSET, HMSET -> {
                 if (arguments.length % 2 != 0) {
                     throw createArityError(command.type());
                 }
@@ -235,9 +239,10 @@ case HSET, HMSET -> {
                 continue;
             }
             int keyOffset = i - type.getLayout().getFirstKeyIndex();
-int keyStep = type.getLayout().getKeyStep();
-boolean isKey = keyOffset >= 0 && keyOffset % keyStep == 0 && keyOffset / keyStep < keyCount;
-if (isKey || isFieldName(type, i)) { String subject = isKey ? "key" : "field name";
+            int keyStep = type.getLayout().getKeyStep();
+            boolean isKey = keyOffset >= 0 && keyOffset % keyStep == 0 && keyOffset / keyStep < keyCount;
+            if (isKey || isFieldName(type, i)) {
+                String subject = isKey ? "key" : "field name";
                 throw new CommandException(Limits.formatSizeError(subject, length, Limits.MAX_NAME_BYTES));
             }
             if (length > Limits.MAX_VALUE_BYTES) {
@@ -278,7 +283,9 @@ if (isKey || isFieldName(type, i)) { String subject = isKey ? "key" : "field nam
         if (keyCount == 0) {
             return DataCommand.MULTIPLE_SLOTS;
         }
-        int slot = Slots.computeSlot(DataCommand.getKey(type, arguments, 0)); for (int i = 1; i < keyCount; i++) { if (Slots.computeSlot(DataCommand.getKey(type, arguments, i)) != slot) {
+        int slot = Slots.computeSlot(DataCommand.getKey(type, arguments, 0));
+        for (int i = 1; i < keyCount; i++) {
+            if (Slots.computeSlot(DataCommand.getKey(type, arguments, i)) != slot) {
                 return DataCommand.MULTIPLE_SLOTS;
             }
         }

@@ -34,25 +34,26 @@ public enum CommandType {
     TYPE(2, Category.READ, Layout.KEY),
     KEYVERSION(2, Category.READ, Layout.KEY),
     SETNX(3, Category.WRITE, Layout.KEY),
-MSET(-3, Category.WRITE, Layout.KEY_VALUE_PAIRS),
-MSETNX(-3, Category.WRITE, Layout.KEY_VALUE_PAIRS),
-MSETEX(-4, Category.WRITE, Layout.COUNTED_KEY_VALUE_PAIRS),
-GETSET(3, Category.WRITE, Layout.KEY, Trait.RETURNS_VALUES),
-GETDEL(2, Category.WRITE, Layout.KEY, Trait.RETURNS_VALUES, Trait.DELETION),
-DELIFEQ(3, Category.WRITE, Layout.KEY, Trait.DELETION),
-STRLEN(2, Category.READ, Layout.KEY),
-INCRBYFLOAT(3, Category.WRITE, Layout.KEY, Trait.INCREMENT),
-HSTRLEN(3, Category.READ, Layout.KEY_FIELD),
-HGETDEL(-5, Category.WRITE, Layout.KEY_FIELDS, Trait.RETURNS_VALUES, Trait.DELETION),
-HRANDFIELD(-2, Category.READ, Layout.KEY),
-HINCRBYFLOAT(4, Category.WRITE, Layout.KEY_FIELD, Trait.INCREMENT),
-UNLINK(-2, Category.WRITE, Layout.KEYS, Trait.DELETION),
-MEMORY(-2, Category.READ, Layout.SUBCOMMAND_KEY),
-DBSIZE(1, Category.READ, Layout.NO_KEY),
-/** See {@link InternalCommands#createCount}. */
-SHARDCOUNT(3, Category.INTERNAL, Layout.NO_KEY),
-ERASETAG(2, Category.WRITE, Layout.KEY, Trait.DELETION, Trait.REQUEST_RECORD),
-SETEX(4, Category.WRITE, Layout.KEY), PSETEX(4, Category.WRITE, Layout.KEY),
+    MSET(-3, Category.WRITE, Layout.KEY_VALUE_PAIRS),
+    MSETNX(-3, Category.WRITE, Layout.KEY_VALUE_PAIRS),
+    MSETEX(-4, Category.WRITE, Layout.COUNTED_KEY_VALUE_PAIRS),
+    GETSET(3, Category.WRITE, Layout.KEY, Trait.RETURNS_VALUES),
+    GETDEL(2, Category.WRITE, Layout.KEY, Trait.RETURNS_VALUES, Trait.DELETION),
+    DELIFEQ(3, Category.WRITE, Layout.KEY, Trait.DELETION),
+    STRLEN(2, Category.READ, Layout.KEY),
+    INCRBYFLOAT(3, Category.WRITE, Layout.KEY, Trait.INCREMENT),
+    HSTRLEN(3, Category.READ, Layout.KEY_FIELD),
+    HGETDEL(-5, Category.WRITE, Layout.KEY_FIELDS, Trait.RETURNS_VALUES, Trait.DELETION),
+    HRANDFIELD(-2, Category.READ, Layout.KEY),
+    HINCRBYFLOAT(4, Category.WRITE, Layout.KEY_FIELD, Trait.INCREMENT),
+    UNLINK(-2, Category.WRITE, Layout.KEYS, Trait.DELETION),
+    MEMORY(-2, Category.READ, Layout.SUBCOMMAND_KEY),
+    DBSIZE(1, Category.READ, Layout.NO_KEY),
+    /** See {@link InternalCommands#createCount}. */
+    SHARDCOUNT(3, Category.INTERNAL, Layout.NO_KEY),
+    ERASETAG(2, Category.WRITE, Layout.KEY, Trait.DELETION, Trait.REQUEST_RECORD),
+    SETEX(4, Category.WRITE, Layout.KEY),
+    PSETEX(4, Category.WRITE, Layout.KEY),
     GETEX(-2, Category.WRITE, Layout.KEY, Trait.RETURNS_VALUES),
     EXPIRE(-3, Category.WRITE, Layout.KEY, Trait.DELETION),
     PEXPIRE(-3, Category.WRITE, Layout.KEY, Trait.DELETION),
@@ -71,8 +72,8 @@ SETEX(4, Category.WRITE, Layout.KEY), PSETEX(4, Category.WRITE, Layout.KEY),
     TXN(-3, Category.TRANSACTION, Layout.NO_KEY),
     REQUIRE(-4, Category.GUARD, Layout.KEY_FIELD),
     REQUIREVERSION(3, Category.GUARD, Layout.KEY),
-REQUIRELEN(4, Category.GUARD, Layout.KEY),
-REQUIREVALUE(4, Category.GUARD, Layout.KEY),
+    REQUIRELEN(4, Category.GUARD, Layout.KEY),
+    REQUIREVALUE(4, Category.GUARD, Layout.KEY),
     /** See {@link InternalCommands#createExec}. */
     SHARDEXEC(-3, Category.INTERNAL, Layout.NO_KEY),
     /** A step of {@link #SHARDEXEC}: a watched key and the sequence at which it was watched. */
@@ -109,15 +110,21 @@ REQUIREVALUE(4, Category.GUARD, Layout.KEY),
         KEY,
         KEYS,
         KEY_FIELD,
-        KEY_FIELDS, KEY_FIELD_VALUE_PAIRS, KEY_VALUE_PAIRS,
-/** The number of pairs precedes them. */
-COUNTED_KEY_VALUE_PAIRS,
-SUBCOMMAND_KEY;
+        KEY_FIELDS,
+        KEY_FIELD_VALUE_PAIRS,
+        KEY_VALUE_PAIRS,
+        /** The number of pairs precedes them. */
+        COUNTED_KEY_VALUE_PAIRS,
+        SUBCOMMAND_KEY;
 
-public int getFirstKeyIndex() { return this == COUNTED_KEY_VALUE_PAIRS || this == SUBCOMMAND_KEY ? 2 : 1; }
+        public int getFirstKeyIndex() {
+            return this == COUNTED_KEY_VALUE_PAIRS || this == SUBCOMMAND_KEY ? 2 : 1;
+        }
 
-public int getKeyStep() { return this == KEY_VALUE_PAIRS || this == COUNTED_KEY_VALUE_PAIRS ? 2 : 1; }
-}
+        public int getKeyStep() {
+            return this == KEY_VALUE_PAIRS || this == COUNTED_KEY_VALUE_PAIRS ? 2 : 1;
+        }
+    }
 
     @SuppressWarnings("ImmutableEnumChecker")
     private final CommandSpec spec;

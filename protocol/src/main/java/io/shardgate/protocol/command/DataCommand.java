@@ -1,10 +1,10 @@
 package io.shardgate.protocol.command;
 
-import java.util.stream.IntStream;
 import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +26,12 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
     public List<byte[]> getKeys() {
         if (steps.isEmpty()) {
             int firstIndex = type.getLayout().getFirstKeyIndex();
-int keyCount = getKeyCount(type, arguments);
-return type.getLayout().getKeyStep() == 1 ? Arrays.asList(arguments).subList(firstIndex, firstIndex + keyCount) : IntStream.range(0, keyCount).mapToObj(index -> getKey(type, arguments, index)).toList();
+            int keyCount = getKeyCount(type, arguments);
+            return type.getLayout().getKeyStep() == 1
+                    ? Arrays.asList(arguments).subList(firstIndex, firstIndex + keyCount)
+                    : IntStream.range(0, keyCount)
+                            .mapToObj(index -> getKey(type, arguments, index))
+                            .toList();
         }
         List<byte[]> keys = new ArrayList<>();
         for (DataCommand step : steps) {
@@ -81,16 +85,23 @@ return type.getLayout().getKeyStep() == 1 ? Arrays.asList(arguments).subList(fir
                 : steps.stream().anyMatch(DataCommand::mayAddData);
     }
 
-    static byte[] getKey(CommandType type, byte[][] arguments, int keyIndex) { return arguments[type.getLayout().getFirstKeyIndex() + keyIndex * type.getLayout().getKeyStep()]; }
+    static byte[] getKey(CommandType type, byte[][] arguments, int keyIndex) {
+        return arguments[
+                type.getLayout().getFirstKeyIndex()
+                        + keyIndex * type.getLayout().getKeyStep()];
+    }
 
-/** Throws CommandException if the arguments do not tell where the keys are. */
-static int getKeyCount(CommandType type, byte[][] arguments) {
+    /** Throws CommandException if the arguments do not tell where the keys are. */
+    static int getKeyCount(CommandType type, byte[][] arguments) {
         return switch (type.getLayout()) {
             case NO_KEY -> 0;
             case KEYS -> arguments.length - 1;
-case KEY_VALUE_PAIRS -> (arguments.length - 1) / 2;
-case COUNTED_KEY_VALUE_PAIRS -> CommandSyntax.parsePairCount(arguments);
-case SUBCOMMAND_KEY -> { CommandSyntax.checkMemorySubcommand(arguments); yield 1; }
+            case KEY_VALUE_PAIRS -> (arguments.length - 1) / 2;
+            case COUNTED_KEY_VALUE_PAIRS -> CommandSyntax.parsePairCount(arguments);
+            case SUBCOMMAND_KEY -> {
+                CommandSyntax.checkMemorySubcommand(arguments);
+                yield 1;
+            }
             default -> 1;
         };
     }

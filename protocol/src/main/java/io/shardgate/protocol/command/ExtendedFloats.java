@@ -1,10 +1,11 @@
 package io.shardgate.protocol.command;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.jspecify.annotations.Nullable;
-import java.math.RoundingMode;
+
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The arithmetic of {@code INCRBYFLOAT}. Its results are those of Valkey on x86, whose {@code long double} has a significand of 64 bits. */
 public final class ExtendedFloats {
@@ -28,12 +29,15 @@ public final class ExtendedFloats {
         if (sum == null || getDecimalExponent(sum) > MAX_DECIMAL_EXPONENT) {
             throw new CommandException("ERR increment would produce NaN or Infinity");
         }
-        String text = roundNumber(sum).setScale(PRINTED_DECIMAL_COUNT, RoundingMode.HALF_EVEN).toPlainString();
+        String text = roundNumber(sum)
+                .setScale(PRINTED_DECIMAL_COUNT, RoundingMode.HALF_EVEN)
+                .toPlainString();
         int endIndex = text.length();
         while (text.charAt(endIndex - 1) == '0') {
             endIndex--;
         }
-        return text.substring(0, text.charAt(endIndex - 1) == '.' ? endIndex - 1 : endIndex).getBytes(ISO_8859_1);
+        return text.substring(0, text.charAt(endIndex - 1) == '.' ? endIndex - 1 : endIndex)
+                .getBytes(ISO_8859_1);
     }
 
     static void checkFiniteIncrement(byte[] increment) {
@@ -70,8 +74,12 @@ public final class ExtendedFloats {
         }
         // Four bits for each leading decimal zero give the number an integer part.
         int leadingBitCount = 4 * (int) Math.max(0, 1 - getDecimalExponent(number));
-        int binaryExponent = multiplyByPowerOfTwo(number.abs(), leadingBitCount).toBigInteger().bitLength() - leadingBitCount;
-        BigDecimal significand = multiplyByPowerOfTwo(number, SIGNIFICAND_BITS - binaryExponent).setScale(0, RoundingMode.HALF_EVEN);
+        int binaryExponent = multiplyByPowerOfTwo(number.abs(), leadingBitCount)
+                        .toBigInteger()
+                        .bitLength()
+                - leadingBitCount;
+        BigDecimal significand =
+                multiplyByPowerOfTwo(number, SIGNIFICAND_BITS - binaryExponent).setScale(0, RoundingMode.HALF_EVEN);
         return multiplyByPowerOfTwo(significand, binaryExponent - SIGNIFICAND_BITS);
     }
 

@@ -1,17 +1,14 @@
 package io.shardgate.protocol.command;
 
-import io.shardgate.protocol.ErrorCode;
-import io.shardgate.protocol.SlotRange;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.shardgate.protocol.RequestIds;
-import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.ErrorCode;
+import io.shardgate.protocol.SlotRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Builds the commands that only routers send. A client that sends their names gets {@code ERR unknown command}. */
 public final class InternalCommands {
@@ -87,7 +84,7 @@ public final class InternalCommands {
      */
     public static boolean isCancellationFinal(byte[] reply) {
         ErrorCode code = ErrorCode.findCode(reply);
-return code == null || code == ErrorCode.REQUEST_ID_REUSED || code == ErrorCode.REQUEST_ID_EXPIRED;
+        return code == null || code == ErrorCode.REQUEST_ID_REUSED || code == ErrorCode.REQUEST_ID_EXPIRED;
     }
 
     /** {@code arguments} holds the steps that precede {@code commands}. */
@@ -100,11 +97,15 @@ return code == null || code == ErrorCode.REQUEST_ID_REUSED || code == ErrorCode.
     }
 
     /** Returns the read behind {@code DBSIZE} for the shard of {@code slots}. It replies the number of keys in them. */
-public static DataCommand createCount(SlotRange slots) {
- return CommandTable.parseRouterCommand(new byte[][] {encodeName(CommandType.SHARDCOUNT), Arguments.formatInteger(slots.firstSlot()), Arguments.formatInteger(slots.lastSlot())});
-}
+    public static DataCommand createCount(SlotRange slots) {
+        return CommandTable.parseRouterCommand(new byte[][] {
+            encodeName(CommandType.SHARDCOUNT),
+            Arguments.formatInteger(slots.firstSlot()),
+            Arguments.formatInteger(slots.lastSlot())
+        });
+    }
 
-/** Returns the slot at which a {@code SCAN} continues; its shard receives {@link #createScan}. */
+    /** Returns the slot at which a {@code SCAN} continues; its shard receives {@link #createScan}. */
     public static int getScanSlot(DataCommand scan) {
         return ScanCursors.getSlot(ScanCursors.parseKeyCursor(scan.arguments()[1]));
     }

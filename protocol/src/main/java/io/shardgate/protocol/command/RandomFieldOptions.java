@@ -1,8 +1,8 @@
 package io.shardgate.protocol.command;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import io.shardgate.protocol.RespValues;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The arguments of {@code HRANDFIELD}.
@@ -14,7 +14,8 @@ public record RandomFieldOptions(long count, boolean hasValues) {
         long count = arguments.length == 2 ? 1 : Arguments.parseInteger(arguments[2]);
         boolean hasValues = arguments.length > 3;
         if (count == Long.MIN_VALUE) {
-            throw new CommandException("ERR value is out of range, value must between " + -Long.MAX_VALUE + " and " + Long.MAX_VALUE);
+            throw new CommandException(
+                    "ERR value is out of range, value must between " + -Long.MAX_VALUE + " and " + Long.MAX_VALUE);
         } else if (hasValues && (arguments.length > 4 || !Arguments.isKeyword(arguments[3], "WITHVALUES"))) {
             throw new CommandException(Arguments.SYNTAX_ERROR);
         } else if (hasValues && Math.abs(count) > Long.MAX_VALUE / 2) {
@@ -40,8 +41,15 @@ public record RandomFieldOptions(long count, boolean hasValues) {
         }
         List<byte[]> elements = RespValues.splitArray(reply);
         return switch (command.type()) {
-            case HRANDFIELD -> RespValues.joinArray(elements.stream().flatMap(pair -> RespValues.splitArray(pair).stream()).toList());
-            case TXN -> elements.get(1)[0] == '*' ? RespValues.joinArray(List.of(elements.get(0), flattenSteps(command, RespValues.splitArray(elements.get(1))))) : reply;
+            case HRANDFIELD ->
+                RespValues.joinArray(elements.stream()
+                        .flatMap(pair -> RespValues.splitArray(pair).stream())
+                        .toList());
+            case TXN ->
+                elements.get(1)[0] == '*'
+                        ? RespValues.joinArray(
+                                List.of(elements.get(0), flattenSteps(command, RespValues.splitArray(elements.get(1)))))
+                        : reply;
             default -> flattenSteps(command, elements);
         };
     }
@@ -49,6 +57,8 @@ public record RandomFieldOptions(long count, boolean hasValues) {
     /** The watches that begin an {@code EXEC} have no replies. */
     private static byte[] flattenSteps(DataCommand command, List<byte[]> replies) {
         int firstIndex = command.steps().size() - replies.size();
-        return RespValues.joinArray(IntStream.range(0, replies.size()).mapToObj(index -> flattenPairs(command.steps().get(firstIndex + index), replies.get(index))).toList());
+        return RespValues.joinArray(IntStream.range(0, replies.size())
+                .mapToObj(index -> flattenPairs(command.steps().get(firstIndex + index), replies.get(index)))
+                .toList());
     }
 }

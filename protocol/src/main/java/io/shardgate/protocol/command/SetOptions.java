@@ -18,10 +18,10 @@ public record SetOptions(
         boolean keepsDeadline,
         @Nullable ExpiryTime expiry) {
     public static final SetOptions NONE = new SetOptions(false, false, null, false, false, null);
-public static final SetOptions NX = new SetOptions(true, false, null, false, false, null);
-public static final SetOptions GET = new SetOptions(false, false, null, true, false, null);
+    public static final SetOptions NX = new SetOptions(true, false, null, false, false, null);
+    public static final SetOptions GET = new SetOptions(false, false, null, true, false, null);
 
-/** Different options of one group exclude each other. */
+    /** Different options of one group exclude each other. */
     private enum Group {
         CONDITION,
         REPLY,
@@ -93,9 +93,11 @@ public static final SetOptions GET = new SetOptions(false, false, null, true, fa
     }
 
     /** Parses the options of {@code MSETEX}. */
-public static SetOptions parseOptionsAfterPairs(byte[][] arguments) { return parseOptions(CommandType.MSETEX, arguments, 2 + 2 * CommandSyntax.parsePairCount(arguments)); }
+    public static SetOptions parseOptionsAfterPairs(byte[][] arguments) {
+        return parseOptions(CommandType.MSETEX, arguments, 2 + 2 * CommandSyntax.parsePairCount(arguments));
+    }
 
-/** Parses the time of {@code SETEX} or {@code PSETEX}. */
+    /** Parses the time of {@code SETEX} or {@code PSETEX}. */
     public static SetOptions parseTimeArgument(CommandType type, byte[][] arguments) {
         ExpiryTime.Format format = type == CommandType.SETEX ? ExpiryTime.Format.EX : ExpiryTime.Format.PX;
         return new SetOptions(

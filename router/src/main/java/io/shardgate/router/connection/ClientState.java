@@ -54,9 +54,14 @@ final class ClientState {
         return hostHash * 0x9E3779B9 + nameHash;
     }
 
-    byte[] executeReset() { setName(null); isResp3 = false; isAuthenticated = password == null; return new RespWriter().writeSimpleString("RESET").toByteArray(); }
+    byte[] executeReset() {
+        setName(null);
+        isResp3 = false;
+        isAuthenticated = password == null;
+        return new RespWriter().writeSimpleString("RESET").toByteArray();
+    }
 
-byte[] executeAuth(byte[][] arguments) {
+    byte[] executeAuth(byte[][] arguments) {
         if (arguments.length > 3) {
             throw new CommandException(Arguments.SYNTAX_ERROR);
         }

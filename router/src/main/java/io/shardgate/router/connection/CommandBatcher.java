@@ -1,30 +1,29 @@
 package io.shardgate.router.connection;
 
-import java.util.Set;
-import java.util.EnumSet;
-import io.shardgate.protocol.ErrorCode;
-import io.shardgate.protocol.command.RandomFieldOptions;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
+import io.shardgate.protocol.ErrorCode;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
+import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends consecutive commands of one connection that wait on the same slot in one round trip. */
 final class CommandBatcher {
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
-    private static final Set<ErrorCode> UNBATCH_CODES = EnumSet.of(ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED);
+    private static final Set<ErrorCode> UNBATCH_CODES =
+            EnumSet.of(ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED);
 
     private static final int MAX_BATCHED_STEP_COUNT = 64;
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
@@ -48,7 +47,10 @@ final class CommandBatcher {
     }
 
     /** The writes of a batch share one key version, so a write that reports a version is not batched. */
-    static boolean isBatchable(DataCommand command) { if (RandomFieldOptions.hasNestedPairs(command)) { return false; }
+    static boolean isBatchable(DataCommand command) {
+        if (RandomFieldOptions.hasNestedPairs(command)) {
+            return false;
+        }
         return command.steps().isEmpty()
                 ? command.getKeys().size() == 1 && !command.type().isRequestIdCommand()
                 : command.findFirstKey() != null

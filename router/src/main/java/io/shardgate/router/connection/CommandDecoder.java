@@ -196,7 +196,8 @@ final class CommandDecoder {
         if (!state.isAuthenticated()
                 && command != RouterCommand.AUTH
                 && command != RouterCommand.HELLO
-                && command != RouterCommand.RESET && command != RouterCommand.QUIT) {
+                && command != RouterCommand.RESET
+                && command != RouterCommand.QUIT) {
             throw new CommandException("NOAUTH Authentication required.");
         }
         if (command == null) {
@@ -219,9 +220,13 @@ final class CommandDecoder {
                                 ? transaction.queueLocalReply(RespValues.OK)
                                 : transaction.clearTransaction());
             case RESET -> {
-if (multiplexedCalls != null) { throw new CommandException("ERR RESET after MULTIPLEX is not allowed; reconnect instead"); }
-transaction.clearTransaction(); addReply(state.executeReset()); }
-case QUIT -> {
+                if (multiplexedCalls != null) {
+                    throw new CommandException("ERR RESET after MULTIPLEX is not allowed; reconnect instead");
+                }
+                transaction.clearTransaction();
+                addReply(state.executeReset());
+            }
+            case QUIT -> {
                 addReply(RespValues.OK);
                 quitListener.run();
             }

@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.command.RandomFieldOptions;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -11,6 +10,7 @@ import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.SequenceFloors;
 import io.shardgate.router.dispatch.CallResult;
@@ -36,8 +36,8 @@ final class DataCommands {
     /** With more arguments in flight, the parts of one read would expire behind each other on the nodes. */
     private static final int MAX_IN_FLIGHT_ARGUMENT_COUNT = 100_000;
 
-/** Each part of {@code DBSIZE} reads all heads of a shard. */
-private static final int MAX_COUNTING_SHARD_COUNT = 8;
+    /** Each part of {@code DBSIZE} reads all heads of a shard. */
+    private static final int MAX_COUNTING_SHARD_COUNT = 8;
 
     private final Router router;
     private final CommandPipeline pipeline;
@@ -176,7 +176,8 @@ private static final int MAX_COUNTING_SHARD_COUNT = 8;
                 byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, parts, results);
                 // The parts must be unreachable before a conversion to RESP2 copies the reply again.
                 Arrays.fill(results, null);
-                pipeline.completeCommand(pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply));
+                pipeline.completeCommand(
+                        pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply));
             });
         });
     }
@@ -238,7 +239,9 @@ private static final int MAX_COUNTING_SHARD_COUNT = 8;
 
         private int countArguments(int partIndex) {
             DataCommand command = parts.get(partIndex).command();
-return command.type() == CommandType.SHARDCOUNT ? MAX_IN_FLIGHT_ARGUMENT_COUNT / MAX_COUNTING_SHARD_COUNT : command.arguments().length;
+            return command.type() == CommandType.SHARDCOUNT
+                    ? MAX_IN_FLIGHT_ARGUMENT_COUNT / MAX_COUNTING_SHARD_COUNT
+                    : command.arguments().length;
         }
 
         void addResult(int partIndex, CallResult result) {

@@ -21,7 +21,7 @@ enum RouterCommand {
     HELLO(-1),
     AUTH(-2),
     QUIT(-1),
-RESET(1),
+    RESET(1),
     SELECT(2),
     CLIENT(-2),
     COMMAND(-1),

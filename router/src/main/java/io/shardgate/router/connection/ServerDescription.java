@@ -148,15 +148,23 @@ final class ServerDescription {
     }
 
     /** Returns name, arity, flags, first key, last key, key step, and four empty lists for the fields of Redis 7. */
-    private static byte[] describeCommand(String name, int arity, String flag, CommandType.Layout layout) { int lastKeyIndex = switch (layout) { case NO_KEY, COUNTED_KEY_VALUE_PAIRS -> 0; case KEYS, KEY_VALUE_PAIRS -> -1; default -> layout.getFirstKeyIndex(); };
-int firstKeyIndex = lastKeyIndex == 0 ? 0 : layout.getFirstKeyIndex();
+    private static byte[] describeCommand(String name, int arity, String flag, CommandType.Layout layout) {
+        int lastKeyIndex = switch (layout) {
+            case NO_KEY, COUNTED_KEY_VALUE_PAIRS -> 0;
+            case KEYS, KEY_VALUE_PAIRS -> -1;
+            default -> layout.getFirstKeyIndex();
+        };
+        int firstKeyIndex = lastKeyIndex == 0 ? 0 : layout.getFirstKeyIndex();
         RespWriter description = new RespWriter().writeArrayHeader(10);
         description
                 .writeBulkString(name)
                 .writeInteger(arity)
                 .writeArrayHeader(1)
                 .writeSimpleString(flag);
-        description.writeInteger(firstKeyIndex).writeInteger(lastKeyIndex).writeInteger(lastKeyIndex == 0 ? 0 : layout.getKeyStep());
+        description
+                .writeInteger(firstKeyIndex)
+                .writeInteger(lastKeyIndex)
+                .writeInteger(lastKeyIndex == 0 ? 0 : layout.getKeyStep());
         for (int i = 0; i < 4; i++) {
             description.writeArrayHeader(0);
         }

@@ -31,8 +31,12 @@ record ShardCommand(int shardId, DataCommand command) {
             return List.of(
                     new ShardCommand(pools.getShardId(pools.getPoolOfCommand(command), command.slot()), command));
         }
-        if (command.type() == CommandType.DBSIZE) { return pools.listShardIds().stream().map(shardId -> new ShardCommand(shardId, InternalCommands.createCount(pools.getSlots(shardId)))).toList(); }
-if (command.type() == CommandType.SCAN) {
+        if (command.type() == CommandType.DBSIZE) {
+            return pools.listShardIds().stream()
+                    .map(shardId -> new ShardCommand(shardId, InternalCommands.createCount(pools.getSlots(shardId))))
+                    .toList();
+        }
+        if (command.type() == CommandType.SCAN) {
             PoolTable.Pool pool = getScanPool(command, pools);
             int shardId = pools.getShardId(pool, InternalCommands.getScanSlot(command));
             return List.of(new ShardCommand(

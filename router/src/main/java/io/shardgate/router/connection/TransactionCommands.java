@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.command.RandomFieldOptions;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -13,6 +12,7 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.protocol.command.InternalCommands.Watch;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import java.util.ArrayList;
@@ -237,7 +237,8 @@ final class TransactionCommands {
             return () -> pipeline.completeCommand(pending, null, RespWriter.encodeError(error.getMessage()));
         }
         return () -> dataCommands.sendParts(pending, ShardCommand.splitCommand(exec, router.getPools()), results -> {
-            byte[] reply = pending.isResp3 ? results[0].reply() : RandomFieldOptions.flattenPairs(exec, results[0].reply());
+            byte[] reply =
+                    pending.isResp3 ? results[0].reply() : RandomFieldOptions.flattenPairs(exec, results[0].reply());
             boolean isAborted = Arrays.equals(reply, RespValues.NULL);
             pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));
         });

@@ -307,9 +307,11 @@ public final class ReplicatedLog {
     }
 
     /** See {@link LogStore#rotateFiles}. */
-public void rotateFiles() { context.runBlocking(WorkerLane.LOG, store::rotateFiles, () -> {}); }
+    public void rotateFiles() {
+        context.runBlocking(WorkerLane.LOG, store::rotateFiles, () -> {});
+    }
 
-/** Like {@link #discardBefore}, but frees the space on the calling thread, during recovery. */
+    /** Like {@link #discardBefore}, but frees the space on the calling thread, during recovery. */
     public void reclaimSpaceBefore(long index) {
         if (index > firstIndex) {
             advanceFirstIndex(index);

@@ -1,10 +1,9 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.protocol.ErrorCode;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.Metrics;
-import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.ErrorCode;
 import java.util.function.LongConsumer;
 
 /** The write metrics, which outlive one term of a primary. */
@@ -48,7 +47,11 @@ record WriteMetrics(
     /** Counts {@code reply} if it refuses the time in a request ID. */
     void countTimeRefusal(byte[] reply) {
         ErrorCode code = ErrorCode.findCode(reply);
-if (code == ErrorCode.REQUEST_ID_EXPIRED) { expiredIdCounter.accept(1); } else if (code == ErrorCode.REQUEST_ID_IN_FUTURE) { futureIdCounter.accept(1); }
+        if (code == ErrorCode.REQUEST_ID_EXPIRED) {
+            expiredIdCounter.accept(1);
+        } else if (code == ErrorCode.REQUEST_ID_IN_FUTURE) {
+            futureIdCounter.accept(1);
+        }
     }
 
     private static LongConsumer createRefusedIdCounter(Metrics metrics, String reason) {

@@ -1,9 +1,9 @@
 package io.shardgate.storage.shard;
 
-import java.nio.ByteBuffer;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.HeadFilter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -24,7 +24,10 @@ final class ReadSet {
             consumer.accept(change.keyHash);
         }
         if (change.key[0] == RowTables.HEADS) {
-            consumer.accept(RowTables.getTagPrefix(change.key)); } else if (change.key[0] == RowTables.PERMANENT_REQUESTS) { consumer.accept(readTagHash(change.key)); }
+            consumer.accept(RowTables.getTagPrefix(change.key));
+        } else if (change.key[0] == RowTables.PERMANENT_REQUESTS) {
+            consumer.accept(readTagHash(change.key));
+        }
     }
 
     void addRow(RowKey key) {
@@ -42,9 +45,11 @@ final class ReadSet {
     }
 
     /** Adds the permanent request records of the hash tag of {@code key}, whether they exist or not. */
-void addPermanentRecords(byte[] key) { addHash(readTagHash(key)); }
+    void addPermanentRecords(byte[] key) {
+        addHash(readTagHash(key));
+    }
 
-void addAllRows() {
+    void addAllRows() {
         hasAllRows = true;
     }
 
@@ -75,9 +80,11 @@ void addAllRows() {
         return hasAllRows || ((hashBits & 1L << hash) != 0 && Arrays.binarySearch(hashes, 0, hashCount, hash) >= 0);
     }
 
-    private static long readTagHash(byte[] permanentKey) { return permanentKey.length > Long.BYTES ? ByteBuffer.wrap(permanentKey).getLong(1) : 0; }
+    private static long readTagHash(byte[] permanentKey) {
+        return permanentKey.length > Long.BYTES ? ByteBuffer.wrap(permanentKey).getLong(1) : 0;
+    }
 
-private static boolean changesWithItsHead(byte[] key) {
+    private static boolean changesWithItsHead(byte[] key) {
         return key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS;
     }
 

@@ -209,7 +209,10 @@ public final class StoreView implements RecordReader {
         if (fromKey[0] == RowTables.HEADS && mayHaveFormat1Rows) {
             readSet.addAllRows();
         } else if (fromKey[0] == RowTables.HEADS) {
-            readSet.addHeadRange(fromKey, toKey); } else if (fromKey[0] == RowTables.PERMANENT_REQUESTS) { readSet.addPermanentRecords(fromKey); }
+            readSet.addHeadRange(fromKey, toKey);
+        } else if (fromKey[0] == RowTables.PERMANENT_REQUESTS) {
+            readSet.addPermanentRecords(fromKey);
+        }
         MergingVisitor.mergeRows(
                 tail.listChangesInRange(fromKey, toKey, snapshot.sequence, sequence),
                 merger -> snapshot.rows.scanRows(fromKey, toKey, merger),

@@ -33,7 +33,7 @@ public final class LogCompactor {
     private long requestedReplayIndex;
     private long rebuildIndex = Long.MAX_VALUE;
     private long expiredIndex;
-private long saveCount;
+    private long saveCount;
     private long lastCurrentNanos;
     private boolean hasFlushed;
     private boolean isSaving;
@@ -126,9 +126,12 @@ private long saveCount;
     }
 
     /** Makes the next steps delete the committed entries before {@code index} that no other member and no move needs. */
-void expireEntriesBefore(long index) { expiredIndex = index; requestedReplayIndex = Math.max(requestedReplayIndex, index); }
+    void expireEntriesBefore(long index) {
+        expiredIndex = index;
+        requestedReplayIndex = Math.max(requestedReplayIndex, index);
+    }
 
-/** Returns whether {@link #requestFlush} has completed, or cannot because stores are being copied. */
+    /** Returns whether {@link #requestFlush} has completed, or cannot because stores are being copied. */
     public boolean isFlushComplete() {
         return saved.replayIndex() >= requestedReplayIndex || isSuspended || state.hasDamagedShard();
     }
@@ -203,11 +206,14 @@ void expireEntriesBefore(long index) { expiredIndex = index; requestedReplayInde
      * Returns the first index that {@code saved} and its moves need. The primary aborts a move at its own limit. A follower
      * with less space drops the pin alone, and aborts the move only if it becomes the primary.
      */
-    static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved) { return findFirstKeptIndex(log, saved, 0); }
+    static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved) {
+        return findFirstKeptIndex(log, saved, 0);
+    }
 
-private static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved, long expiredIndex) {
+    private static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved, long expiredIndex) {
         LogBudget budget = log.getBudget();
-        long index = Math.min(saved.replayIndex(), Math.max(expiredIndex, log.findIndexBeforeEnd(budget.getKeptBytes())));
+        long index =
+                Math.min(saved.replayIndex(), Math.max(expiredIndex, log.findIndexBeforeEnd(budget.getKeptBytes())));
         // The margin lets the primary see that the limit is exceeded before it discards the pinned entries.
         long minPinIndex = log.findIndexBeforeEnd(budget.getMovePinBytes() / 4 * 5);
         for (GroupSnapshot.Shard shard : saved.shards()) {

@@ -1,7 +1,7 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.runtime.NodeContext;
 
 /**
@@ -22,13 +22,20 @@ public final class LogRotation {
     public LogRotation(NodeContext context, MemberData data) {
         this.context = context;
         this.data = data;
-        periodNanos = NodeContext.MILLISECOND * Math.clamp(context.settings().requestIdRetentionMillis() / PERIODS_PER_RETENTION, MIN_PERIOD_MILLIS, MAX_PERIOD_MILLIS);
+        periodNanos = NodeContext.MILLISECOND
+                * Math.clamp(
+                        context.settings().requestIdRetentionMillis() / PERIODS_PER_RETENTION,
+                        MIN_PERIOD_MILLIS,
+                        MAX_PERIOD_MILLIS);
         lastRotationNanos = context.getNanoTime();
     }
 
     /** Returns true once in each period. A primary must then append an entry, because the file of a log's last entry stays. */
     public boolean rotateIfDue() {
-        if (context.getNanoTime() - lastRotationNanos < periodNanos || data.state().getFormatLevel() < FormatLevels.EXPIRY || context.space().getGroupLevel() != SpaceLevel.NORMAL || context.space().getLevel() != SpaceLevel.NORMAL) {
+        if (context.getNanoTime() - lastRotationNanos < periodNanos
+                || data.state().getFormatLevel() < FormatLevels.EXPIRY
+                || context.space().getGroupLevel() != SpaceLevel.NORMAL
+                || context.space().getLevel() != SpaceLevel.NORMAL) {
             return false;
         }
         lastRotationNanos = context.getNanoTime();
