@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * class that decodes its code.
  */
 public enum ErrorCode {
-    TOO_LARGE("TOOLARGE "),
-    UNBATCH("UNBATCH "),
+    TOO_LARGE("TOOLARGE"),
+    UNBATCH("UNBATCH"),
     REQUEST_ID_REUSED(RequestIds.REUSED_ERROR_PREFIX),
     REQUEST_ID_EXPIRED(RequestIds.EXPIRED_ERROR_PREFIX),
     REQUEST_ID_IN_FUTURE(RequestIds.FUTURE_ERROR_PREFIX),
