@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.TransactionStatus;
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.Reply;
@@ -51,6 +52,19 @@ class TradeFaultTest extends TradeFixture {
         delay.endFault();
         scenario.runForMillis(100);
         assertTraded(false);
+    }
+
+    @Test
+    void tradeWhoseDecisionIsUnansweredStillCommits() {
+        List<StorageHost> home = scenario.cluster.getGroupHosts(0);
+        scenario.network.dropMessages(Scenario.hasType(DataReply.class)
+                .and(Scenario.hasReceiver(scenario.router))
+                .and(envelope -> home.contains(envelope.sender())));
+
+        assertThat(scenario.runCall("sale", formatTrade().split(" ", -1)).getText())
+                .startsWith("TIMEOUT");
+
+        assertTraded(true);
     }
 
     @Test

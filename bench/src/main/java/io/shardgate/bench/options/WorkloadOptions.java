@@ -230,6 +230,10 @@ public final class WorkloadOptions {
         return generatorCount;
     }
 
+    public double getZipfExponent(double defaultExponent) {
+        return requireNonNullElse(zipfExponent, defaultExponent);
+    }
+
     public double getRate(double defaultRate) {
         return requireNonNullElse(rate, defaultRate);
     }
