@@ -74,8 +74,8 @@ class FullDiskTest {
     }
 
     private void checkVolumesFilledByAnotherProgram() {
-        // The margin must exceed the garbage that compactions can still free.
-        resizeVolumes(4 * VOLUME_BYTES);
+        // The margin, a tenth of a volume, must exceed what a running compaction frees: up to the whole store.
+        resizeVolumes(10 * VOLUME_BYTES);
         fillVolumes();
         writeUntilRefused();
         cluster.waitForStatus(status -> status.get("problems").toString().contains("group 0 is out of disk space"));
