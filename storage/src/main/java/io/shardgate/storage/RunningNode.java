@@ -61,6 +61,7 @@ import io.shardgate.storage.scrub.Scrubber;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.LogCompactor;
+import io.shardgate.storage.state.LogRotation;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import io.shardgate.storage.state.UnusedStores;
@@ -86,6 +87,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final Scrubber scrubber;
     private final TimingReporter timings;
     private final UnusedStores unusedStores;
+    private final LogRotation logRotation;
     private final PoolUpdater pools;
     private final RecoveryService recovery;
     private final BackupService backup;
@@ -115,6 +117,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.repairs =
                 new RepairService(context, data, () -> coordinator.requestHeartbeat(false), coordinator::sendMessage);
         this.scrubber = new Scrubber(context, data, repairs);
+        this.logRotation = new LogRotation(context, data);
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);
@@ -360,6 +363,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                                         ? primary.getRetainedIndex()
                                         : repairs.getPeerReports().getRetainedIndex()),
                         repairs.getRetainedIndex());
+        if (logRotation.rotateIfDue() && servingPrimary != null) {
+            servingPrimary.refreshCommitLatency();
+        }
         unusedStores.handleTick();
         pools.createProposedStores();
         duplicateStateFilesIfDue();

@@ -3,6 +3,7 @@ package io.shardgate.storage.shard;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.HeadFilter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -24,6 +25,8 @@ final class ReadSet {
         }
         if (change.key[0] == RowTables.HEADS) {
             consumer.accept(RowTables.getTagPrefix(change.key));
+        } else if (change.key[0] == RowTables.PERMANENT_REQUESTS) {
+            consumer.accept(readTagHash(change.key));
         }
     }
 
@@ -39,6 +42,11 @@ final class ReadSet {
         addHash(tagPrefix);
         hasHeadRange = true;
         hasAllRows |= Arrays.compareUnsigned(toKey, RowTables.createPrefixEnd(HeadFilter.createKey(tagPrefix))) > 0;
+    }
+
+    /** Adds the permanent request records of the hash tag of {@code key}, whether they exist or not. */
+    void addPermanentRecords(byte[] key) {
+        addHash(readTagHash(key));
     }
 
     void addAllRows() {
@@ -70,6 +78,10 @@ final class ReadSet {
 
     boolean hasHash(long hash) {
         return hasAllRows || ((hashBits & 1L << hash) != 0 && Arrays.binarySearch(hashes, 0, hashCount, hash) >= 0);
+    }
+
+    private static long readTagHash(byte[] permanentKey) {
+        return permanentKey.length > Long.BYTES ? ByteBuffer.wrap(permanentKey).getLong(1) : 0;
     }
 
     private static boolean changesWithItsHead(byte[] key) {
