@@ -101,7 +101,8 @@ final class WorkerLanes {
         }
 
         void runNextTask() {
-            if (stalledLanes.contains(lane)) {
+            // Both lanes read the table files, so they stall together.
+            if (stalledLanes.contains(lane == WorkerLane.BACKGROUND ? WorkerLane.READ : lane)) {
                 stalledWorkers.add(this);
             } else if (!isRunning && !tasks.isEmpty()) {
                 isRunning = true;
