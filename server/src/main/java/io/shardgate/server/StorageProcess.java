@@ -109,9 +109,7 @@ public final class StorageProcess extends ServerProcess {
         registerDiskGauges(transferEnvironment.getMetrics());
         NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
         environment.prioritizeThreads(WorkerLane.LOG);
-        // These lanes write and verify received files. A paced sender would count as a slow one.
-        transferEnvironment.shareBackgroundBudget(environment, WorkerLane.LOG, WorkerLane.WRITE);
-        environment.startWorkers(WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ, WorkerLane.BACKGROUND);
+        environment.startWorkers(WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ);
         environment.execute(watchdog::beginRecovery);
         StorageNode node = environment.startStateMachine(
                 () -> new StorageNode(environment, disk, settings.createStorageSettings(), new ObjectStores()));

@@ -25,7 +25,6 @@ import java.nio.channels.ClosedChannelException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -67,15 +66,12 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private final List<Runnable> unsubmittedReads = new ArrayList<>();
     private final CoalescedTask readSubmissionTask = new CoalescedTask(this, this::submitReads);
     private final LostCpuMeter lostCpuMeter = new LostCpuMeter();
-    private final RunQueueMeter requestThreads = new RunQueueMeter();
     private final Metrics metrics;
     private final RandomGenerator random = createRandom();
     private final Map<OutboundPeer.Target, OutboundPeer> peers = new HashMap<>();
     private final Set<Channel> acceptedChannels = new HashSet<>();
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable StateMachine stateMachine;
-    private volatile BackgroundPacer backgroundPacer = new BackgroundPacer(new BackgroundBudget(requestThreads::readWaitNanos, System.nanoTime()), this::getThreadCpuNanos);
-    private volatile Set<WorkerLane> pacedLanes = Set.of(WorkerLane.BACKGROUND);
     private volatile Location location = Location.UNKNOWN;
     private volatile ReplyMemory replyMemory = ReplyMemory.UNLIMITED;
     private long nextWarningNanos = System.nanoTime();
@@ -253,23 +249,12 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         execute(() -> eventLoop.getRequestBatcher().setIntervalNanos(interval.toNanos()));
     }
 
-    /** Lets the event loop and the threads of {@code serialLanes} preempt background threads, and makes their wait for a core lower the
-     * {@link BackgroundBudget}. Callable from any thread. */
+    /** Lets the event loop and the threads of {@code serialLanes} preempt background threads. Callable from any thread. */
     public void prioritizeThreads(WorkerLane... serialLanes) {
-        Runnable prioritization = () -> {
-            ThreadScheduling.requestShortSlice();
-            requestThreads.addCurrentThread();
-        };
-        execute(prioritization);
+        execute(ThreadScheduling::requestShortSlice);
         for (WorkerLane lane : serialLanes) {
-            execute(() -> workerPools.getLane(lane).execute(prioritization));
+            execute(() -> workerPools.getLane(lane).execute(ThreadScheduling::requestShortSlice));
         }
-    }
-
-    /** Runs the tasks of {@code lanes} within the {@link BackgroundBudget} of {@code owner}. Callable from any thread. */
-    public void shareBackgroundBudget(NettyEnvironment owner, WorkerLane... lanes) {
-        backgroundPacer = owner.backgroundPacer;
-        pacedLanes = EnumSet.of(WorkerLane.BACKGROUND, lanes);
     }
 
     /** Starts the threads of {@code lanes} before their first use, because each start blocks the event loop. */
@@ -370,7 +355,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
                 return;
             }
             try {
-                T result = pacedLanes.contains(lane) ? backgroundPacer.callTask(task) : task.call();
+                T result = task.call();
                 execute(() -> callback.accept(result));
             } catch (Throwable e) {
                 reportFailure(e);

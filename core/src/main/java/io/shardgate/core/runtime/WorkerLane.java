@@ -15,9 +15,7 @@ public enum WorkerLane {
     /** Encoding, decoding and parsing of large messages. */
     CODEC(true),
     /** Calls to a backup's archive. They may hang, so neither the watchdog nor a shutdown waits for them, and they use no store. */
-    ARCHIVE(false),
-    /** Reads for which no request waits. They share one CPU budget, which may delay their start. */
-    BACKGROUND(false);
+    ARCHIVE(false);
 
     private final boolean isSerial;
 

@@ -101,8 +101,7 @@ final class WorkerLanes {
         }
 
         void runNextTask() {
-            // Both lanes read the table files, so they stall together.
-            if (stalledLanes.contains(lane == WorkerLane.BACKGROUND ? WorkerLane.READ : lane)) {
+            if (stalledLanes.contains(lane)) {
                 stalledWorkers.add(this);
             } else if (!isRunning && !tasks.isEmpty()) {
                 isRunning = true;

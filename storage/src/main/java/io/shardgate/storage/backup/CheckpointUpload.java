@@ -119,7 +119,7 @@ final class CheckpointUpload extends Upload {
         source.replica()
                 .getHandle()
                 .runTask(
-                        WorkerLane.BACKGROUND,
+                        WorkerLane.READ,
                         _ -> {
                             source.snapshot().scanRows(fromKey, END_KEY, part);
                             return Optional.empty();

@@ -90,7 +90,7 @@ final class ExpirySweeper {
         byte[] fromRowKey = cursor.takeBound();
         StoreView view = due.shard.getReplica().openAppendedView(Long.MAX_VALUE);
         view.runTask(
-                WorkerLane.BACKGROUND,
+                WorkerLane.READ,
                 () -> context.engine().sweepExpiredKeys(view, timeMillis, fromRowKey, maxKeyCount, isOwnSlot),
                 batch -> {
                     boolean isValid = batch.isPresent()

@@ -3,7 +3,6 @@ package io.shardgate.storage.request;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
 import io.shardgate.commands.keyspace.ExecutionContext;
@@ -103,8 +102,7 @@ final class ReadExecutor {
         } else {
             CacheMissException miss = readFromCache(call, shard, replica);
             if (miss != null) {
-                boolean isBulk = TrafficClass.BULK.includesFlow(call.request.flowId());
-                joinOrSubmit(call, shard, replica, isBulk ? SizeClass.BULK : SizeClass.ORDINARY, miss);
+                joinOrSubmit(call, shard, replica, SizeClass.ORDINARY, miss);
             }
         }
     }

@@ -11,8 +11,6 @@ import java.util.concurrent.TimeUnit;
 enum SizeClass {
     /** Covers the login of a large player. The count keeps the threads busy for an iteration of the event loop. */
     ORDINARY(StoreView.MAX_ORDINARY_BYTES, 100, 64),
-    /** An ordinary read with a large expected reply, such as a login. Small commands never wait for a thread behind these. */
-    BULK(StoreView.MAX_ORDINARY_BYTES, 100, 2),
     /** Covers a value of the maximum size. */
     LARGE(Limits.MAX_VALUE_BYTES + Limits.MAX_VALUE_BYTES / 8, 200, 3),
     UNLIMITED(Long.MAX_VALUE, Long.MAX_VALUE, 1),
@@ -37,6 +35,6 @@ enum SizeClass {
     }
 
     SizeClass getNextClass() {
-        return this == ORDINARY || this == BULK ? LARGE : UNLIMITED;
+        return this == ORDINARY ? LARGE : UNLIMITED;
     }
 }

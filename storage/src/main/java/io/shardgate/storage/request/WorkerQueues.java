@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 final class WorkerQueues {
     // A client's whole pipeline of 1,024 commands should only wait: on the primary, or on the two followers together.
     static final int MIN_WRITE_SHEDDING_COUNT = 1024 - SizeClass.ORDINARY.maxRunningCount;
-    static final int MIN_READ_SHEDDING_COUNT = 512 - SizeClass.BULK.maxRunningCount;
+    static final int MIN_READ_SHEDDING_COUNT = 512 - SizeClass.ORDINARY.maxRunningCount;
     static final long MAX_BURST_NANOS = AdmissionLimits.MAX_BURST_NANOS / 3;
     /** With the running commands, this is below a router's limit on its reads of one node. */
     static final int MAX_WAITING_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH * 3 / 16;

@@ -114,7 +114,7 @@ final class ShardScrub {
             verifyFiles();
             return;
         }
-        handle.runTask(WorkerLane.BACKGROUND, _ -> Optional.of(digester.addNextRows(snapshot, stepBytes)), isComplete -> {
+        handle.runTask(WorkerLane.READ, _ -> Optional.of(digester.addNextRows(snapshot, stepBytes)), isComplete -> {
             if (isComplete.orElse(false) && phase == Phase.DIGESTING) {
                 digest = digester.finishDigest();
                 phase = Phase.VERIFYING;
@@ -128,7 +128,7 @@ final class ShardScrub {
             return;
         }
         handle.runTask(
-                WorkerLane.BACKGROUND,
+                WorkerLane.READ,
                 store -> Optional.of(store.verifyNextFiles(stepBytes)),
                 result -> result.ifPresent(this::continueVerification));
     }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * the switch. It also loads a small imported shard whole.
  */
 final class CachePreloader {
-    /** The other threads of the background lane stay free for other work. */
+    /** The other threads of the read lane stay free for commands. */
     private static final int MAX_RUNNING_TASKS = 2;
     /** The oldest requests beyond this are dropped. An active player's next miss requests it again. */
     private static final int MAX_WAITING_PLAYERS = 16_384;
@@ -215,7 +215,7 @@ final class CachePreloader {
         byte[] retentionKey = RowTables.createStartKey(RowTables.RETENTION);
         boolean needsRetention = !replica.getRows().cache().isCached(retentionKey);
         view.runTask(
-                WorkerLane.BACKGROUND,
+                WorkerLane.READ,
                 () -> {
                     if (needsRetention) {
                         view.findRecord(retentionKey);
