@@ -40,6 +40,23 @@ class SlowCommitDetectorTest {
     }
 
     @Test
+    void earlierBulkLoadDoesNotRaiseTheBaseline() {
+        while (nowNanos < 45 * SECOND) {
+            recordCommit(nowNanos < 40 * SECOND ? 50 * MILLISECOND : MILLISECOND);
+        }
+
+        assertThat(measureMeanRate(rate -> rate > 100_000_000 ? 10 * MILLISECOND : MILLISECOND))
+                .isLessThan(100_000_000L);
+    }
+
+    @Test
+    void rateStaysAtItsMinimumWhileTheStoresAreBehind() {
+        detector.setStoresBehind(true);
+
+        assertThat(measureMeanRate(_ -> MILLISECOND)).isLessThan(CopyRateController.MIN_BYTES_PER_SECOND * 11 / 10);
+    }
+
+    @Test
     void countsASlowIntervalOnlySoonAfterAnother() {
         detector.pollSlowIntervalCount(nowNanos);
 
