@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.admin;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -85,8 +87,9 @@ public final class StatusBuilder {
 
     public ClusterStatus buildStatus() {
         PoolTable table = state.createPoolTable();
-        List<ShardStatus> shards = state.getShards().stream()
-                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id)))
+        Set<Group> committingGroups = state.getGroups().values().stream().filter(ReportedHealth::isCommitting).collect(Collectors.toSet());
+List<ShardStatus> shards = state.getShards().stream()
+                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id), committingGroups))
                 .toList();
         return new ClusterStatus(
                 state.getClusterId(),
@@ -217,7 +220,7 @@ public final class StatusBuilder {
         return route.asyncFollower().nodeId().equals(nodeId) ? Role.ASYNC_FOLLOWER : Role.NONE;
     }
 
-    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool) {
+    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool, Set<Group> committingGroups) {
         Group owner = state.getGroups().get(shard.getRoute().groupId());
         return new ShardStatus(
                 shard.id,
@@ -228,7 +231,7 @@ public final class StatusBuilder {
                 shard.isActivated()
                         && owner != null
                         && !tracker.conflicts.isContested(shard.id)
-                        && ReportedHealth.isCommitting(owner)
+                        && committingGroups.contains(owner)
                         && !DisputeCommands.isDisputed(owner, shard.id),
                 shard.getSequence(),
                 shard.getSizeBytes(),

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.health;
 
+import java.util.stream.Collectors;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -49,13 +50,15 @@ public final class OutageReporter {
         }
         nextReportMillis = nowMillis + OutageNotice.INTERVAL_MILLIS;
         List<Integer> shardIds = new ArrayList<>();
+Set<Integer> intactGroupIds = state.getGroups().values().stream().filter(OutageReporter::isIntact).map(group -> group.id).collect(Collectors.toSet());
         for (Shard shard : state.getShards()) {
-            Group owner = state.getGroups().get(shard.getRoute().groupId());
+            boolean isOwnerIntact = intactGroupIds.contains(shard.getRoute().groupId());
+Group owner = state.getGroups().get(shard.getRoute().groupId());
             if (state.restore.isRunning()
                     || isShardContested.test(shard.id)
-                    || (owner != null && isDisputed(shard, owner))) {
+                    || (owner != null && !isOwnerIntact && isDisputed(shard, owner))) {
                 shardIds.add(shard.id);
-            } else if (owner != null && isServed(shard, owner)) {
+            } else if (owner != null && (isOwnerIntact ? shard.isActivated() : isServed(shard, owner))) {
                 outageStartMillisByShardId.remove(shard.id);
             } else if (nowMillis - outageStartMillisByShardId.computeIfAbsent(shard.id, _ -> nowMillis)
                     >= OutageNotice.MIN_OUTAGE_MILLIS) {
@@ -69,7 +72,11 @@ public final class OutageReporter {
         hasReportedOutage = !shardIds.isEmpty();
     }
 
-    private static boolean isDisputed(Shard shard, Group owner) {
+    /** Returns whether {@code group} serves all of its activated shards, which then need no check of their own. */
+private static boolean isIntact(Group group) {
+return ReportedHealth.isCommitting(group) && group.listNodes(node -> node.isRunning() && node.getHeartbeat().storeHealth() == null).size() == 3; }
+
+private static boolean isDisputed(Shard shard, Group owner) {
         Node primary = owner.findServingPrimary();
         return primary != null && primary.getStoreHealth().mismatchedShardIds().contains(shard.id);
     }
