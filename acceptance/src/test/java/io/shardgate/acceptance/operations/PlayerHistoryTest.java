@@ -20,10 +20,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.SetParams;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class PlayerHistoryTest {
+    private static final long DEADLINE_MILLIS = 9_000_000_000_000L;
     private static final String TAG = "@eu:ann";
     private static final String INVENTORY_KEY = "{@eu:ann}:inventory";
     private static final byte[] SAVE_KEY = "save:{@eu:ann}".getBytes(UTF_8);
@@ -41,7 +43,7 @@ class PlayerHistoryTest {
             jedis.hset(INVENTORY_KEY, inventory);
             cluster.runCommand("backup", "start", "--to", url, "--interval", "500ms")
                     .assertSuccess();
-            jedis.set(SAVE_KEY, savedGame);
+            jedis.set(SAVE_KEY, savedGame, SetParams.setParams().pxAt(DEADLINE_MILLIS));
             jedis.hset(INVENTORY_KEY, "sword", "1");
             inventory.put("sword", "1");
             Instant time = waitForRestorePoint(cluster);
@@ -96,6 +98,9 @@ class PlayerHistoryTest {
             }
             assertThat(jedis.hgetAll(INVENTORY_KEY)).isEqualTo(inventory);
             assertThat(jedis.get(SAVE_KEY)).isEqualTo(savedGame);
+            assertThat(jedis.pexpireTime(SAVE_KEY)).isEqualTo(DEADLINE_MILLIS);
+            assertThat(lines)
+                    .anyMatch(line -> line.at("/changes/0/deadlineMillis").asLong(0) == DEADLINE_MILLIS);
             assertThat(jedis.get("later:{@eu:ann}")).isNull();
             assertThat(jedis.get("{@eu:bob}:sword")).isEqualTo("1");
         }

@@ -2,14 +2,13 @@ package io.shardgate.protocol.command;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.shardgate.protocol.RequestIds;
-import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.ErrorCode;
+import io.shardgate.protocol.SlotRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Builds the commands that only routers send. A client that sends their names gets {@code ERR unknown command}. */
 public final class InternalCommands {
@@ -84,9 +83,8 @@ public final class InternalCommands {
      * too far in the future is not recorded, and may be accepted later.
      */
     public static boolean isCancellationFinal(byte[] reply) {
-        return reply[0] != '-'
-                || Stream.of(RequestIds.REUSED_ERROR_PREFIX, RequestIds.EXPIRED_ERROR_PREFIX)
-                        .anyMatch(prefix -> RespValues.hasPrefix(reply, ("-" + prefix).getBytes(US_ASCII)));
+        ErrorCode code = ErrorCode.findCode(reply);
+        return code == null || code == ErrorCode.REQUEST_ID_REUSED || code == ErrorCode.REQUEST_ID_EXPIRED;
     }
 
     /** {@code arguments} holds the steps that precede {@code commands}. */
@@ -96,6 +94,15 @@ public final class InternalCommands {
             addStep(arguments, command.arguments());
         }
         return CommandTable.parseRouterCommand(arguments.toArray(new byte[0][]));
+    }
+
+    /** Returns the read behind {@code DBSIZE} for the shard of {@code slots}. It replies the number of keys in them. */
+    public static DataCommand createCount(SlotRange slots) {
+        return CommandTable.parseRouterCommand(new byte[][] {
+            encodeName(CommandType.SHARDCOUNT),
+            Arguments.formatInteger(slots.firstSlot()),
+            Arguments.formatInteger(slots.lastSlot())
+        });
     }
 
     /** Returns the slot at which a {@code SCAN} continues; its shard receives {@link #createScan}. */

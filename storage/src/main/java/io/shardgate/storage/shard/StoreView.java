@@ -210,6 +210,8 @@ public final class StoreView implements RecordReader {
             readSet.addAllRows();
         } else if (fromKey[0] == RowTables.HEADS) {
             readSet.addHeadRange(fromKey, toKey);
+        } else if (fromKey[0] == RowTables.PERMANENT_REQUESTS) {
+            readSet.addPermanentRecords(fromKey);
         }
         MergingVisitor.mergeRows(
                 tail.listChangesInRange(fromKey, toKey, snapshot.sequence, sequence),
