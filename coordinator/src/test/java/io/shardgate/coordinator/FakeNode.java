@@ -49,7 +49,8 @@ final class FakeNode extends RecordingPeer {
     boolean isShuttingDown;
     Location location = Location.UNKNOWN;
     long commitStallMillis;
-    NodeCapacity capacity;
+long shardBaseIndex;
+NodeCapacity capacity;
     long lastTerm;
     long lastIndex;
     int excludedPosition = Membership.NO_POSITION;
@@ -156,7 +157,7 @@ final class FakeNode extends RecordingPeer {
                 !isEarlierRelease,
                 0,
                 null,
-                0));
+                shardBaseIndex));
     }
 
     @Override

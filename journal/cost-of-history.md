@@ -1,0 +1,38 @@
+# The cost of a group's history
+
+## Problem
+
+A group keeps the state of every shard that it has held. Each tick visited all of them, and the primary reported each one every second, with its last
+move and its lost ranges. The coordinator needs those reports once, or again after it has lost its metadata.
+
+## Design
+
+`GroupState.listShards` has only the present shards. The coordinator acknowledges a term and log index, and the primary omits the former shards, ended
+moves and lost ranges that have not changed since. The heartbeat names that index, so a coordinator that never acknowledged it asks for everything. While
+a report may still change the map or end a move, the coordinator does not advance the index, so it stores no former shard itself.
+
+## Measurements
+
+`bin/simulate fleet --groups 16 --routers 4 --history-moves N` alternates 41 idle phases with those of a new cluster, and divides the medians. Single runs.
+
+| Variant | Moves | Traffic | Coordinator CPU | Storage CPU |
+|---|---|---|---|---|
+| Ticks skip former shards; reports are complete | 3,000 | 9.00 | 1.94 | 1.67 |
+| Reports omit former shards (8 groups, 64 shards) | 500 | 1.31 | | |
+| They also omit the last move of a shard that has returned | 5,000 | 1.02 | 1.27 | 1.28 |
+
+The last run had a load average above 100. Its CPU ratios miss the target of 1.2, and their cause was not profiled. 100,000 moves did not finish in 15 minutes.
+
+## What still grows
+
+- The group's state file, and thus the work of one move, has an entry for each former shard, up to the cluster's shard count. Stale routers and delayed
+  messages of old moves need its route and highest move ID.
+- Lost ranges are no longer sent, but are not pruned, and `LostRanges.translateVersion` visits each. Dropping one would accept the token of a lost write, and
+  merging two would refuse valid tokens.
+
+## The coordinator at 1,200 nodes
+
+`tools/fleet/coordinator_load.sh` measured 0.94 cores, where the target is 0.5. Of 698 Java samples, heartbeats took 38%, decoding 27%, the outage report 11%
+and timing reports 10%. A status request took 2.3 to 3.2 s, around the command's call timeout of 3 s, and the command failed. The outage report and the status
+now check each group once instead of once for each shard; that gain is not measured. Not tried: direct codecs for `Heartbeat` and `TimingReport`, omitting an
+unchanged member list and route, and a status without its shards.
