@@ -49,8 +49,8 @@ final class FakeNode extends RecordingPeer {
     boolean isShuttingDown;
     Location location = Location.UNKNOWN;
     long commitStallMillis;
-long shardBaseIndex;
-NodeCapacity capacity;
+    long shardBaseIndex;
+    NodeCapacity capacity;
     long lastTerm;
     long lastIndex;
     int excludedPosition = Membership.NO_POSITION;

@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -31,7 +29,9 @@ import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Builds {@link ClusterStatus} snapshots. */
 public final class StatusBuilder {
@@ -87,8 +87,10 @@ public final class StatusBuilder {
 
     public ClusterStatus buildStatus() {
         PoolTable table = state.createPoolTable();
-        Set<Group> committingGroups = state.getGroups().values().stream().filter(ReportedHealth::isCommitting).collect(Collectors.toSet());
-List<ShardStatus> shards = state.getShards().stream()
+        Set<Group> committingGroups = state.getGroups().values().stream()
+                .filter(ReportedHealth::isCommitting)
+                .collect(Collectors.toSet());
+        List<ShardStatus> shards = state.getShards().stream()
                 .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id), committingGroups))
                 .toList();
         return new ClusterStatus(

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.health;
 
-import java.util.stream.Collectors;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Tells the routers which shards need an operator or have not served for a long time, so that ordered commands stop waiting for them. */
 public final class OutageReporter {
@@ -50,10 +50,13 @@ public final class OutageReporter {
         }
         nextReportMillis = nowMillis + OutageNotice.INTERVAL_MILLIS;
         List<Integer> shardIds = new ArrayList<>();
-Set<Integer> intactGroupIds = state.getGroups().values().stream().filter(OutageReporter::isIntact).map(group -> group.id).collect(Collectors.toSet());
+        Set<Integer> intactGroupIds = state.getGroups().values().stream()
+                .filter(OutageReporter::isIntact)
+                .map(group -> group.id)
+                .collect(Collectors.toSet());
         for (Shard shard : state.getShards()) {
             boolean isOwnerIntact = intactGroupIds.contains(shard.getRoute().groupId());
-Group owner = state.getGroups().get(shard.getRoute().groupId());
+            Group owner = state.getGroups().get(shard.getRoute().groupId());
             if (state.restore.isRunning()
                     || isShardContested.test(shard.id)
                     || (owner != null && !isOwnerIntact && isDisputed(shard, owner))) {
@@ -73,10 +76,15 @@ Group owner = state.getGroups().get(shard.getRoute().groupId());
     }
 
     /** Returns whether {@code group} serves all of its activated shards, which then need no check of their own. */
-private static boolean isIntact(Group group) {
-return ReportedHealth.isCommitting(group) && group.listNodes(node -> node.isRunning() && node.getHeartbeat().storeHealth() == null).size() == 3; }
+    private static boolean isIntact(Group group) {
+        return ReportedHealth.isCommitting(group)
+                && group.listNodes(node ->
+                                        node.isRunning() && node.getHeartbeat().storeHealth() == null)
+                                .size()
+                        == 3;
+    }
 
-private static boolean isDisputed(Shard shard, Group owner) {
+    private static boolean isDisputed(Shard shard, Group owner) {
         Node primary = owner.findServingPrimary();
         return primary != null && primary.getStoreHealth().mismatchedShardIds().contains(shard.id);
     }
