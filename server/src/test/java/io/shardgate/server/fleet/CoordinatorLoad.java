@@ -198,7 +198,7 @@ final class CoordinatorLoad {
     }
 
     private void waitUntil(BooleanSupplier condition) {
-        if (!new Deadline(Duration.ofMinutes(1)).waitUntil(condition::getAsBoolean)) {
+        if (!new Deadline(Duration.ofMinutes(1)).waitUntil(condition)) {
             throw new IllegalStateException("the condition is false after a timeout of 60 s", lastFailure);
         }
     }
