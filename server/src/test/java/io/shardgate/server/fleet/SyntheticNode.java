@@ -140,7 +140,8 @@ final class SyntheticNode implements StateMachine {
     }
 
     private void sendHeartbeat(boolean includesShards) {
-        GroupRoute route = group.route instanceof GroupRoute shared && shared.term() == term ? shared : null;
+        GroupRoute shared = group.route;
+GroupRoute route = shared != null && shared.term() == term ? shared : null;
         boolean isPrimary = route != null && equals(group.primary);
         boolean isPrimaryLost = route != null && group.primary.environment.isStopped();
         if (route != null && !isPrimaryLost) {
