@@ -216,7 +216,10 @@ class DisputedShardTest {
         byte[] savedState = correctHost.getImage().readStateFile(GroupSnapshot.FILE_NAME);
         scenario.submitDeposit();
         damage.waitForProblem("no majority decides");
+        DiskImage flushedImage = correctHost.getImage().createCopy();
         correctHost.cutPower();
+        // A crash keeps a random prefix of the unflushed batches. This one keeps none.
+        correctHost.getImage().restoreStore(flushedImage, findStoreId(correctHost, 0));
         // The crash precedes the next save, so the start does not know that the deposit has committed.
         StateFileEditor.updateStateFile(correctHost.getImage(), GroupSnapshot.FILE_NAME, _ -> savedState);
         assertThat(correctHost.getImage().getStoreSequence(findStoreId(correctHost, 0)))
