@@ -141,7 +141,7 @@ final class SyntheticNode implements StateMachine {
 
     private void sendHeartbeat(boolean includesShards) {
         GroupRoute shared = group.route;
-GroupRoute route = shared != null && shared.term() == term ? shared : null;
+        GroupRoute route = shared != null && shared.term() == term ? shared : null;
         boolean isPrimary = route != null && equals(group.primary);
         boolean isPrimaryLost = route != null && group.primary.environment.isStopped();
         if (route != null && !isPrimaryLost) {
