@@ -1,5 +1,7 @@
 package io.shardgate.backup;
 
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.backup.format.RestorePoint;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
@@ -19,20 +21,23 @@ public record ChainReader(ClusterArchive archive, ShardChain chain) {
 
     /** Requires a chain with a checkpoint. */
     public CheckpointName getCheckpointName() {
-        return new CheckpointName(
-                chain.shardId(),
-                chain.firstSequence(),
-                requireNonNull(chain.checkpoint()).checkpointId());
+        RestorePoint.ArchivedCheckpoint checkpoint = requireNonNull(chain.checkpoint()); return new CheckpointName(ShardIds.getAncestorId(chain.shardId(), checkpoint.ancestorLevel()), chain.firstSequence(), checkpoint.checkpointId());
     }
 
     /** Returns the slices from {@code previousSequence} to the chain's end, or throws if a segment is missing. */
     public List<SegmentSlice> listSlices(long previousSequence) throws IOException {
         return previousSequence >= chain.sequence()
                 ? List.of()
-                : selectSlices(archive.listSegments(chain.shardId(), previousSequence), previousSequence);
+                : selectSlices(listSegments(previousSequence), previousSequence);
     }
 
-    /** Like {@link #listSlices}, from {@code segments} that were listed earlier. */
+    /** Includes the segments of the shard's ancestors, whose writes precede its own. */
+public List<SegmentName> listSegments(long previousSequence) throws IOException {
+ List<SegmentName> segments = new ArrayList<>();
+ for (int shardId : ShardIds.streamPath(chain.shardId()).toArray()) { segments.addAll(0, archive.listSegments(shardId, previousSequence)); }
+ return segments; }
+
+/** Like {@link #listSlices}, from {@code segments} that were listed earlier. */
     public List<SegmentSlice> selectSlices(List<SegmentName> segments, long previousSequence) throws IOException {
         List<SegmentSlice> slices = new ArrayList<>();
         long sequence = chain.skipLostRanges(previousSequence);

@@ -1,5 +1,6 @@
 package io.shardgate.backup;
 
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.core.topology.BackupSettings;
@@ -36,9 +37,7 @@ public final class Retention {
                         Math.max(regressionNumber, archive.readPoint(name).regressionNumber());
             }
             if (name.number() == firstNumber) {
-                archive.readPoint(name)
-                        .shards()
-                        .forEach(chain -> firstSequences.merge(chain.shardId(), chain.firstSequence(), Math::min));
+                RestorePoint.computeFirstSequences(archive.readPoint(name).shards()).forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
             }
         }
         archive.deletePointsBefore(firstNumber);

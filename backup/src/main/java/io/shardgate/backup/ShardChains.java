@@ -1,5 +1,7 @@
 package io.shardgate.backup;
 
+import java.util.Set;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.ShardCut;
@@ -44,7 +46,20 @@ public final class ShardChains {
         return pendingCheckpoints.containsKey(shardId);
     }
 
-    public void addRange(UploadedRange range) {
+    /** Makes the chains those of {@code shardIds}. A child begins with the chain and the uploads of its ancestor. */
+public void setShards(Set<Integer> shardIds) {
+ for (int shardId : shardIds) {
+  for (int ancestorId : ShardIds.streamPath(shardId).skip(1).toArray()) {
+   if (chains.containsKey(ancestorId)) { chains.putIfAbsent(shardId, chains.get(ancestorId).passToDescendant(shardId)); }
+   pendingRanges.getOrDefault(ancestorId, List.of()).forEach(range -> addRange(new UploadedRange(shardId, range.previousSequence(), range.lastSequence(), range.byteCount())));
+  }
+ }
+ shardIds.forEach(shardId -> ShardIds.streamPath(shardId).skip(1).forEach(pendingRanges::remove));
+ chains.keySet().removeIf(formerId -> !shardIds.contains(formerId) && shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, formerId)));
+ pendingCheckpoints.keySet().retainAll(chains.keySet());
+}
+
+public void addRange(UploadedRange range) {
         pendingRanges.computeIfAbsent(range.shardId(), _ -> new ArrayList<>()).add(range);
     }
 

@@ -1,5 +1,7 @@
 package io.shardgate.backup;
 
+import io.shardgate.protocol.ShardIds;
+import java.util.stream.IntStream;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -22,7 +24,7 @@ public final class WriteFeed {
     private final Map<Integer, Long> deliveredSequences = new HashMap<>();
     private final Map<Integer, List<SegmentName>> listedSegments = new HashMap<>();
 
-    /** Receives the events of the shard of {@code chain}. */
+    /** Receives the events of the shard of {@code chain}. The last writes of a split shard reach each child, and may be of any of its slots. */
     public interface Listener {
         void handleWrite(PointName point, ShardChain chain, ArchivedWrite write) throws IOException;
 
@@ -48,7 +50,7 @@ public final class WriteFeed {
 
     /** Delivers the writes that {@code chain}, which is one of {@code point}, adds to the delivered ones. */
     public void readChain(PointName point, ShardChain chain) throws IOException {
-        long deliveredSequence = deliveredSequences.getOrDefault(chain.shardId(), 0L);
+        long deliveredSequence = getDeliveredSequence(chain.shardId());
         if (deliveredSequence >= chain.sequence()) {
             return;
         }
@@ -70,7 +72,11 @@ public final class WriteFeed {
         deliveredSequences.put(chain.shardId(), chain.sequence());
     }
 
-    /** Only a segment that the chain itself needs is missing by damage. */
+    /** A child continues its ancestor, and a parent its children if a forced recovery has undone their split. */
+private long getDeliveredSequence(int shardId) {
+ return IntStream.concat(ShardIds.streamPath(shardId), ShardIds.listChildIds(shardId).stream().mapToInt(Integer::intValue)).mapToLong(id -> deliveredSequences.getOrDefault(id, 0L)).max().orElseThrow(); }
+
+/** Only a segment that the chain itself needs is missing by damage. */
     private List<ChainReader.SegmentSlice> findSlices(PointName point, ChainReader reader, long previousSequence)
             throws IOException {
         ShardChain chain = reader.chain();
@@ -90,7 +96,7 @@ public final class WriteFeed {
         try {
             return reader.selectSlices(listedSegments.getOrDefault(shardId, List.of()), previousSequence);
         } catch (DamagedArchiveException outdatedListing) {
-            List<SegmentName> segments = archive.listSegments(shardId, previousSequence);
+            List<SegmentName> segments = reader.listSegments(previousSequence);
             listedSegments.put(
                     shardId, segments.stream().limit(MAX_LISTED_SEGMENT_COUNT).toList());
             return reader.selectSlices(segments, previousSequence);

@@ -1,5 +1,6 @@
 package io.shardgate.cli;
 
+import io.shardgate.cli.admin.SplitCommand;
 import io.shardgate.bench.ByteSize;
 import io.shardgate.cli.admin.BackupCommand;
 import io.shardgate.cli.admin.BalancerCommand;
@@ -57,7 +58,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             ClusterCommand.class,
             StatusCommand.class,
             LocateCommand.class,
-            MoveCommand.class,
+            MoveCommand.class, SplitCommand.class,
             BalancerCommand.class,
             PoolCommand.class,
             GroupCommand.class,

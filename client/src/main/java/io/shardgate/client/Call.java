@@ -63,7 +63,7 @@ final class Call<T extends @Nullable Object> {
     private final Command<T> command;
     private final Callback<T> callback;
     private final AtomicInteger inFlightCount;
-    private final long sequence;
+    private final long sequence; private final boolean isFresh;
     private final int invalidationCount;
     private byte[] requestId;
     private int replacementCount;
@@ -80,14 +80,15 @@ final class Call<T extends @Nullable Object> {
         this.command = command;
         this.callback = callback;
         this.identity = identity;
-        this.shardId = identity.findShardId(command.data);
+        
         this.deadlineNanos = deadlineNanos;
         this.inFlightCount = inFlightCount;
-        requestId = selectRequestId();
         synchronized (entries) {
-            invalidationCount = entries.beginCall();
-            sequence = entries.getSequence(shardId);
-        }
+// Within the monitor, the shard is no older than that of any entry.
+shardId = identity.findShardId(command.data);
+invalidationCount = entries.beginCall(); sequence = entries.getSequence(shardId);
+isFresh = command.isFresh || (sequence != NO_SEQUENCE && !isWrite() && entries.isInherited(shardId)); }
+requestId = selectRequestId();
     }
 
     boolean isWrite() {
@@ -96,7 +97,7 @@ final class Call<T extends @Nullable Object> {
 
     /** Returns whether the answering node must first confirm its term. */
     boolean isFreshRead() {
-        return command.isFresh || sequence == NO_SEQUENCE;
+        return isFresh || sequence == NO_SEQUENCE;
     }
 
     DataCommand getCommand() {
@@ -110,7 +111,7 @@ final class Call<T extends @Nullable Object> {
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
         writeDecimal(sequence, output, digits);
-        output.writeBulkString(command.isFresh ? TRUE : FALSE).writeBulkString(requestId);
+        output.writeBulkString(isFresh ? TRUE : FALSE).writeBulkString(requestId);
         writeDecimal(Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())), output, digits);
         for (byte[] argument : arguments) {
             output.writeBulkString(argument);
@@ -265,9 +266,9 @@ final class Call<T extends @Nullable Object> {
         return true;
     }
 
-    /** A router announces a new pool before its first reply for that pool. */
+    /** A router announces a new pool or child before its first reply from it. */
     private void updateEntry(long newSequence, boolean isEntryInvalid) {
-        int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID ? identity.findShardId(command.data) : shardId;
+        int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID ? identity.findShardId(command.data) : identity.getPools().findLeafId(shardId, command.data.slot());
         if (entryShardId == ClusterIdentity.UNKNOWN_SHARD_ID) {
             return;
         }

@@ -1,5 +1,7 @@
 package io.shardgate.client;
 
+import io.shardgate.protocol.ShardIds;
+import java.util.List;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.Slots;
@@ -56,7 +58,14 @@ final class ClusterIdentity {
         }
     }
 
-    synchronized void checkRouter(InetSocketAddress router, long routerClusterId, long routerShardCount) {
+    /** Splits are never forgotten. An entry under a smaller shard than the one that answered is still correct. */
+void learnShard(int shardId) {
+ if (!ShardIds.isRoot(shardId) && !pools.isSplit(ShardIds.getParentId(shardId))) {
+  synchronized (this) { pools = pools.withShards(List.of(shardId)); }
+ }
+}
+
+synchronized void checkRouter(InetSocketAddress router, long routerClusterId, long routerShardCount) {
         if (routerShardCount < 1 || routerShardCount > Slots.SLOT_COUNT) {
             throw new MalformedReplyException("MULTIPLEX returned invalid shardCount=" + routerShardCount);
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
 final class RouterConnection extends RespConnection {
-    private static final int POOL_PUSH_ELEMENT_COUNT = 2;
+    private static final int TOPOLOGY_PUSH_ELEMENT_COUNT = 2;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final CallDispatcher dispatcher;
@@ -32,7 +32,7 @@ final class RouterConnection extends RespConnection {
 
     private long fragmentBytes;
     private int pendingCount;
-    private boolean isReady;
+    private boolean isReady; private boolean isEarlierRelease;
     private boolean isDraining;
     private boolean wasLastCallRefused;
     private boolean hasOwnReply;
@@ -137,14 +137,14 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "SPLITS", "CLIENT", dispatcher.clientName);
     }
 
     @Override
     protected void handleReply(RespReplyParser reply) {
         hasProgressed = true;
         if (reply.isError()) {
-            closeConnection(reply.readError());
+            handleConnectionError(reply.readError());
             return;
         }
         boolean isPush = reply.isPush();
@@ -153,9 +153,8 @@ final class RouterConnection extends RespConnection {
             dispatcher.handleHandshake(this, reply);
             isReady = true;
             return;
-        } else if (isPush && elementCount == POOL_PUSH_ELEMENT_COUNT) {
-            reply.skipValue();
-            dispatcher.handlePoolList(reply);
+        } else if (isPush && elementCount == TOPOLOGY_PUSH_ELEMENT_COUNT) {
+            dispatcher.handleTopologyPush(reply);
             return;
         }
         long callId = reply.readInteger();
@@ -184,7 +183,15 @@ final class RouterConnection extends RespConnection {
         }
     }
 
-    private void recordReply(@Nullable String errorText) {
+    /** A router of release 0.2.0 refuses the later options, and its cluster needs none of them. */
+private void handleConnectionError(String errorText) {
+ if (!isReady && !isEarlierRelease && errorText.startsWith("ERR syntax error")) {
+  isEarlierRelease = true;
+  sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+ } else { closeConnection(errorText); }
+}
+
+private void recordReply(@Nullable String errorText) {
         boolean isRefused =
                 errorText != null && RetryPolicy.isRetryable(ShardgateException.parseErrorCode(errorText), false, true);
         if (isRefused) {

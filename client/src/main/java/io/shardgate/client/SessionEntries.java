@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import io.shardgate.protocol.ShardIds;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 
 import io.shardgate.protocol.SessionToken;
@@ -12,6 +13,8 @@ import java.util.Arrays;
  * is unsafe, because a late reply could restore an older sequence. Eviction therefore waits until no call is in flight,
  * and an entry that must become missing earlier is <em>invalidated</em>: it counts as missing, keeps rising with every
  * reply, and becomes valid through the reply to a call that began after the invalidation.
+ *
+ * <p>A child without an entry has that of its nearest ancestor, valid or not. An entry is evicted only together with its ancestors.
  */
 final class SessionEntries {
     /** About as many as a token holds. */
@@ -36,15 +39,18 @@ final class SessionEntries {
     void endCall() {
         int excessCount = elementCount - 2 * MAX_IDLE_ENTRY_COUNT;
         if (--inFlightCount == 0 && excessCount > 0) {
-            elementCount -= excessCount;
+            for (int index = 0; index < excessCount; index += 2) { invalidateAncestors((int) elements[index]); }
+elementCount -= excessCount;
             System.arraycopy(elements, excessCount, elements, 0, elementCount);
         }
     }
 
     long getSequence(int shardId) {
-        int index = findEntry(shardId);
-        return index < 0 || elements[index] != shardId ? NO_SEQUENCE : elements[index + 1];
-    }
+ int index = findNearestEntry(shardId);
+ return index < 0 || (elements[index] & INVALID_FLAG) != 0 ? NO_SEQUENCE : elements[index + 1]; }
+
+/** Returns whether {@code shardId} is a child that the session has not used yet. */
+boolean isInherited(int shardId) { return !ShardIds.isRoot(shardId) && findEntry(shardId) < 0; }
 
     void raiseEntry(int shardId, long sequence, int invalidationCountAtBegin) {
         int index = moveEntryToEnd(shardId);
@@ -81,8 +87,20 @@ final class SessionEntries {
                 token = token.raiseEntry((int) elements[index], elements[index + 1]);
             }
         }
-        return token;
-    }
+        for (int index = 0; index < elementCount; index += 2) { token = token.dropAncestorsIfMissing((int) elements[index]); }
+return token; }
+
+/** Requires that no call is in flight. */
+private void invalidateAncestors(int shardId) {
+ for (int id = shardId; !ShardIds.isRoot(id); id = ShardIds.getParentId(id)) {
+  int index = findEntry(ShardIds.getParentId(id));
+  if (index >= 0) { elements[index] |= INVALID_FLAG; }
+ }
+}
+
+private int findNearestEntry(int shardId) {
+ int index = findEntry(shardId);
+ return index >= 0 || ShardIds.isRoot(shardId) ? index : findNearestEntry(ShardIds.getParentId(shardId)); }
 
     private int findEntry(int shardId) {
         int index = elementCount - 2;
@@ -95,8 +113,8 @@ final class SessionEntries {
     /** Creates the entry if it is missing, and returns its new index. */
     private int moveEntryToEnd(int shardId) {
         int index = findEntry(shardId);
-        long header = index < 0 ? shardId : elements[index];
-        long sequence = index < 0 ? NO_SEQUENCE : elements[index + 1];
+        int sourceIndex = index >= 0 ? index : findNearestEntry(shardId);
+long header = sourceIndex < 0 ? shardId : shardId | (elements[sourceIndex] & INVALID_FLAG); long sequence = sourceIndex < 0 ? NO_SEQUENCE : elements[sourceIndex + 1];
         if (index >= 0) {
             elementCount -= 2;
             System.arraycopy(elements, index + 2, elements, index, elementCount - index);

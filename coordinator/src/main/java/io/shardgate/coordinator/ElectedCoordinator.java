@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -200,7 +201,8 @@ final class ElectedCoordinator {
                 reachability.addRouter(sender, request.routerId());
                 outages.addRouter(sender, request.maxFormatLevel());
             }
-            case HandoffNotice notice -> tracker.relayHandoff(notice);
+            case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
+case HandoffNotice notice -> tracker.relayHandoff(notice);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))

@@ -293,7 +293,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         return installStore(((IncomingCopy) copy).takeDirectory(), storeId);
     }
 
-    /** Like {@link #installCopy}, for a complete store in {@code directory}, which is on this disk's volume. */
+    @Override
+public ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId) {
+ return installStore(callOperation("clone " + checkpoint, () -> stores.getCheckpoints().cloneCheckpoint(checkpoint.checkpointId())), storeId); }
+
+/** Like {@link #installCopy}, for a complete store in {@code directory}, which is on this disk's volume. */
     public ShardStore installStore(Path directory, StoreId storeId) {
         return callOperation("install " + storeId, () -> stores.installStore(directory, storeId));
     }

@@ -1,5 +1,6 @@
 package io.shardgate.protocol;
 
+import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -11,6 +12,9 @@ import java.util.zip.CRC32C;
  *
  * <p>A shard without an entry is read with a fresh read, so a missing entry is stronger than any entry, and dropping an
  * entry is always safe.
+ *
+ * <p>The entry of a split shard stays beside those of its descendants, so that each of them can refuse it after a forced recovery.
+ * A slot's sequence is the highest of the entries that contain it. An entry is therefore dropped only together with its ancestors.
  *
  * <p>The text is unpadded base64url of: format version (1 byte), cluster ID (8), entries (two unsigned varints each),
  * CRC32C of the preceding bytes (4). The token stays in this binary form, so an update is one array copy.
@@ -101,7 +105,32 @@ public final class SessionToken {
         return offset == getEntriesEnd() ? NO_SEQUENCE : readVarint(skipVarint(offset));
     }
 
-    /** Visits the entries, oldest first. */
+    /** Returns the highest entry of {@code shardId} and its ancestors, or {@link #NO_SEQUENCE}. */
+public long getInheritedSequence(int shardId) {
+  return ShardIds.isRoot(shardId) ? getSequence(shardId) : findMaxSequence(entryId -> ShardIds.containsShard(entryId, shardId));
+}
+
+/** Returns the highest entry whose shard ID {@code isIncluded} accepts, or {@link #NO_SEQUENCE}. */
+public long findMaxSequence(IntPredicate isIncluded) {
+  long maxSequence = NO_SEQUENCE;
+  for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
+    if (isIncluded.test((int) readVarint(offset))) { maxSequence = Math.max(maxSequence, readVarint(skipVarint(offset))); }
+  }
+  return maxSequence;
+}
+
+/** Returns this token if it has an entry of {@code shardId}, and otherwise one without that shard's ancestors. */
+public SessionToken dropAncestorsIfMissing(int shardId) {
+  if (ShardIds.isRoot(shardId) || getSequence(shardId) != NO_SEQUENCE) { return this; }
+  SessionToken token = this;
+  for (int ancestorId : ShardIds.streamPath(shardId).toArray()) {
+    int offset = token.findEntry(ancestorId);
+    token = offset == token.getEntriesEnd() ? token : token.dropEntry(offset);
+  }
+  return token;
+}
+
+/** Visits the entries, oldest first. */
     public void visitEntries(EntryVisitor visitor) {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             visitor.visitEntry((int) readVarint(offset), readVarint(skipVarint(offset)));
@@ -113,7 +142,7 @@ public final class SessionToken {
      * longer fit. Returns this token if {@code sequence} is {@link #NO_SEQUENCE}, or if a recent entry already covers it.
      */
     public SessionToken raiseEntry(int shardId, long sequence) {
-        if (shardId < 0 || shardId >= Slots.SLOT_COUNT || sequence < NO_SEQUENCE) {
+        if (shardId < 0 || shardId >= ShardIds.ID_LIMIT || sequence < NO_SEQUENCE) {
             throw new IllegalArgumentException("invalid entry: shardId=" + shardId + ", sequence=" + sequence);
         }
         int end = getEntriesEnd();
@@ -127,7 +156,7 @@ public final class SessionToken {
         int entryEnd = entryStart == end ? end : skipEntry(entryStart);
         int suffixLength = end - entryEnd + getVarintLength(shardId) + getVarintLength(newSequence);
         if (suffixLength > MAX_ENTRIES_LENGTH) {
-            return dropOldestEntry().raiseEntry(shardId, newSequence);
+            return dropEntry(HEADER_LENGTH).raiseEntry(shardId, newSequence).dropAncestorsIfMissing((int) readVarint(HEADER_LENGTH));
         }
         int keptStart = HEADER_LENGTH;
         while (entryStart - keptStart + suffixLength > MAX_ENTRIES_LENGTH) {
@@ -138,8 +167,7 @@ public final class SessionToken {
                 .put(bytes, keptStart, entryStart - keptStart)
                 .put(bytes, entryEnd, end - entryEnd);
         writeVarint(output, shardId);
-        writeVarint(output, newSequence);
-        return createWithChecksum(output.array());
+        writeVarint(output, newSequence); return createWithChecksum(output.array()).dropAncestorsOfMissingEntries(this, keptStart);
     }
 
     /**
@@ -157,7 +185,7 @@ public final class SessionToken {
                 merged = merged.raiseEntry(shardId, Math.max(otherSequence, readVarint(skipVarint(offset))));
             }
         }
-        return merged;
+        return merged.dropAncestorsOfMissingEntries(this, getEntriesEnd()).dropAncestorsOfMissingEntries(other, other.getEntriesEnd());
     }
 
     /** Returns at most {@link #MAX_TEXT_LENGTH} URL-safe ASCII bytes. */
@@ -180,13 +208,16 @@ public final class SessionToken {
         return Arrays.hashCode(bytes);
     }
 
-    private SessionToken dropOldestEntry() {
-        int keptStart = skipEntry(HEADER_LENGTH);
-        return createWithChecksum(ByteBuffer.allocate(HEADER_LENGTH + bytes.length - keptStart)
-                .put(bytes, 0, HEADER_LENGTH)
-                .put(bytes, keptStart, bytes.length - keptStart)
-                .array());
-    }
+    /** Considers the entries of {@code source} before {@code endOffset}. */
+private SessionToken dropAncestorsOfMissingEntries(SessionToken source, int endOffset) {
+  SessionToken token = this;
+  for (int offset = HEADER_LENGTH; offset < endOffset; offset = source.skipEntry(offset)) { token = token.dropAncestorsIfMissing((int) source.readVarint(offset)); }
+  return token;
+}
+
+private SessionToken dropEntry(int offset) {
+ int keptStart = skipEntry(offset);
+ return createWithChecksum(ByteBuffer.allocate(offset + bytes.length - keptStart).put(bytes, 0, offset).put(bytes, keptStart, bytes.length - keptStart).array()); }
 
     private void checkClusterId(long expectedClusterId) {
         if (getClusterId() != expectedClusterId) {
@@ -200,7 +231,7 @@ public final class SessionToken {
         int offset = HEADER_LENGTH;
         while (offset < end) {
             int nextOffset = skipCheckedVarint(skipCheckedVarint(offset));
-            if (readVarint(offset) >= Slots.SLOT_COUNT) {
+            if (readVarint(offset) >= ShardIds.ID_LIMIT) {
                 throw new InvalidTokenException("token has invalid shardId=" + readVarint(offset));
             }
             offset = nextOffset;

@@ -1,5 +1,6 @@
 package io.shardgate.router;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.router.dispatch.CallResult;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,9 +39,8 @@ public final class SequenceFloors {
         return floorsByShardId.getOrDefault(shardId, 0L);
     }
 
-    public void raiseShardFloor(int shardId, long sequence) {
-        floorsByShardId.merge(shardId, sequence, Math::max);
-    }
+    /** Raises the floors of the ancestors too, because another event loop may not know the split. */
+public void raiseShardFloor(int shardId, long sequence) { ShardIds.streamPath(shardId).forEach(id -> floorsByShardId.merge(id, sequence, Math::max)); }
 
     private long[] getBlock(int slot) {
         return blocksByIndex.computeIfAbsent(slot / SLOTS_PER_BLOCK, _ -> new long[SLOTS_PER_BLOCK]);

@@ -259,7 +259,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case StartMove start when moves != null -> moves.startMove(start.plan());
             case AbortMove abort when moves != null -> moves.abortMove(abort.plan(), abort.reason());
             case ControlMessage.DecisionNotice notice -> scrubber.logDecision(notice, roles.findServingPrimary());
-            case PoolNotice notice -> pools.handleNotice(notice);
+            case ControlMessage.SplitRequest request -> new SplitResponder(context, data, roles).handleRequest(sender, request);
+case PoolNotice notice -> pools.handleNotice(notice);
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             default -> {}
         }
@@ -346,7 +347,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         }
         repairs.handleTick();
         roles.verifyStores();
-        recovery.handleTick();
+        recovery.handleTick(); data.state().getChildStores().handleTick();
         backup.handleTick();
         scrubber.handleTick(servingPrimary);
         exports.updateExports();
@@ -358,7 +359,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                                 role instanceof Primary primary
                                         ? primary.getRetainedIndex()
                                         : repairs.getPeerReports().getRetainedIndex()),
-                        repairs.getRetainedIndex());
+                        Math.min(repairs.getRetainedIndex(), data.state().getChildStores().getRetainedIndex()));
         unusedStores.handleTick();
         pools.createProposedStores();
         duplicateStateFilesIfDue();

@@ -162,7 +162,7 @@ final class StatusReporter {
                     shard.getWriteCount(),
                     moves.findProgress(shard),
                     shard.getScannedKeyCount(),
-                    shard.getLostRanges()));
+                    shard.getLostRanges(), shard.isTrimPending()));
         }
         return reports;
     }

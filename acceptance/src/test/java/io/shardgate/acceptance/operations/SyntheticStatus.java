@@ -48,7 +48,7 @@ final class SyntheticStatus {
                 IntStream.range(0, ENDED_MOVE_COUNT + RUNNING_MOVE_COUNT)
                         .mapToObj(this::createMove)
                         .toList(),
-                new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, "", List.of()),
+                new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, "", List.of(), true),
                 List.of(new ProcessStatus("router-0", true, "")),
                 List.of(new ProcessStatus(userText, true, "10.0.0.1:7410")),
                 List.of("group " + DEGRADED_GROUP_ID + ": " + userText + " is not running"),

@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.AdminCommand;
@@ -12,6 +13,7 @@ import io.shardgate.server.StatusJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,7 +34,12 @@ public final class BalancerCommand {
         executeAndPrint(admin, new AdminCommand.SetBalancer(false));
     }
 
-    @Command(name = "status", description = "Show the imbalance and the balancer's last decision.")
+    @Command(name = "split", description = "Allow or forbid automatic splits by size and load, while the balancer is on.")
+void setAutomaticSplits(@Parameters(paramLabel = "on|off", description = "The new setting.") String setting, @Mixin AdminOptions admin) {
+ if (!setting.equals("on") && !setting.equals("off")) { throw new CliException("balancer split got '" + setting + "', expected 'on' or 'off'"); }
+ executeAndPrint(admin, new AdminCommand.SetAutomaticSplits(setting.equals("on"))); }
+
+@Command(name = "status", description = "Show the imbalance and the balancer's last decision.")
     void showBalancer(@Mixin AdminOptions admin) {
         executeAndPrint(admin, new AdminCommand.GetBalancer());
     }

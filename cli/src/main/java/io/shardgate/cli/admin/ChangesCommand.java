@@ -1,5 +1,7 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.backup.WriteFeed;
@@ -60,7 +62,10 @@ public final class ChangesCommand implements Callable<Integer> {
 
     private final Writer output = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
 
-    private final class LinePrinter implements WriteFeed.Listener {
+    /** The shards of the point that is being printed. */
+private PoolTable pools = PoolTable.createInitial(0, 1);
+
+private final class LinePrinter implements WriteFeed.Listener {
         private final WriteDecoders decoders;
 
         LinePrinter(WriteDecoders decoders) {
@@ -112,7 +117,7 @@ public final class ChangesCommand implements Callable<Integer> {
         WriteFeed feed = new WriteFeed(
                 archive,
                 archive.readPoint(names.get(baseIndex)),
-                new LinePrinter(new WriteDecoders(archive, key -> tag == null || tag.isTagOf(key))));
+                new LinePrinter(new WriteDecoders(archive, (shardId, key) -> (tag == null || tag.isTagOf(key)) && pools.getSlots(shardId).containsSlot(Slots.computeSlot(key)))));
         if (position != null) {
             feed.skipWrites(
                     archive.readPoint(names.get(baseIndex + 1)),
@@ -134,7 +139,7 @@ public final class ChangesCommand implements Callable<Integer> {
             throws IOException {
         try {
             for (PointName name : names) {
-                RestorePoint point = archive.readPoint(name);
+                RestorePoint point = archive.readPoint(name); pools = point.createPoolTable(archive.clusterId());
                 for (ShardChain chain : tag == null
                         ? point.shards()
                         : point.findChainOfKey(archive.clusterId(), tag.createKey()).stream()

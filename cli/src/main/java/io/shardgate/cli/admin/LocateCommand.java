@@ -43,7 +43,7 @@ public final class LocateCommand implements Runnable {
         ObjectNode location = Output.createObject()
                 .put("slot", slot)
                 .put("shard", shardId)
-                .put("group", status.shards().get(shardId).groupId());
+                .put("group", status.getShard(shardId).groupId());
         if (pools.hasPools()) {
             location.put("pool", pools.getPoolOfShard(shardId).name());
         }

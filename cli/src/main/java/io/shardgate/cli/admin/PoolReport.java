@@ -23,13 +23,13 @@ final class PoolReport {
         Table table = new Table("POOL", "SHARDS", "BOUND TO", "SHARDS BY REGION", "SIZE", "READS/S", "WRITES/S");
         for (PoolStatus pool : status.pools()) {
             List<ShardStatus> shards =
-                    status.shards().subList(pool.firstShardId(), pool.firstShardId() + pool.shardCount());
+                    status.shards().stream().filter(shard -> shard.pool().equals(pool.name())).toList();
             Map<String, Integer> countsByRegion = new TreeMap<>();
             shards.forEach(shard ->
                     countsByRegion.merge(regionsByGroupId.getOrDefault(shard.groupId(), "none"), 1, Integer::sum));
             table.addRow(
                     pool.name(),
-                    pool.firstShardId() + "-" + shards.getLast().shardId(),
+                    pool.firstShardId() + "-" + (pool.firstShardId() + pool.shardCount() - 1) + (shards.size() > pool.shardCount() ? ", split into " + shards.size() : ""),
                     pool.region(),
                     countsByRegion.entrySet().stream().map(Object::toString).collect(Collectors.joining(", ")),
                     Units.formatSize(

@@ -75,11 +75,11 @@ final class StatusReport {
     static String formatBalancer(BalancerStatus balancer) {
         return String.format(
                 Locale.ROOT,
-                "Balancer %s: the busiest group has %.2f times the mean load%s%s",
+                "Balancer %s: the busiest group has %.2f times the mean load%s%s; automatic splits are %s",
                 balancer.isEnabled() ? "on" : "off",
                 balancer.imbalance(),
                 balancer.isEnabled() ? "; " + balancer.lastDecision() : "",
-                balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds());
+                balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds(), balancer.isSplitEnabled() ? "on" : "off");
     }
 
     private static String formatGroups(List<GroupStatus> groups) {

@@ -269,7 +269,9 @@ public final class AdminService {
             case DrainGroup drain -> moves.drainGroup(drain);
             case CancelDrain cancel -> moves.cancelDrain(cancel);
             case MoveShard move -> moves.moveShard(requestId, move);
-            case GetMove get -> moves.getMove(get.moveId());
+            case AdminCommand.SplitShard split -> moves.splitShard(requestId, split.shardId());
+case AdminCommand.SetAutomaticSplits set -> balancer.setAutomaticSplits(set.isEnabled());
+case GetMove get -> moves.getMove(get.moveId());
             case AwaitMove await -> moves.getMove(await.moveId());
             case ListMoves _ -> moves.listMoves();
             case CancelMove cancel -> moves.cancelMove(cancel);
@@ -284,7 +286,7 @@ public final class AdminService {
     /** Returns whether the command would draw a wrong conclusion from a node that has not reported yet. */
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
-            case AdminCommand.RestoreArchive _ -> true;
+            case AdminCommand.RestoreArchive _, AdminCommand.SplitShard _ -> true;
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case ResolveShard _, ResumeGroups _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;

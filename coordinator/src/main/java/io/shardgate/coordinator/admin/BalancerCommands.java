@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.metadata.RequestLog.Pinning;
 import io.shardgate.coordinator.move.MoveTracker;
@@ -35,7 +36,11 @@ public final class BalancerCommands {
         return getBalancer();
     }
 
-    AdminResult getBalancer() {
+    AdminResult setAutomaticSplits(boolean isEnabled) throws AdminCommandException {
+ if (isEnabled && !tracker.splits.isSupported()) { throw new AdminCommandException("splits need formatLevel=" + FormatLevels.SHARD_SPLITS + "; run 'cluster upgrade' first"); }
+ state.saveCluster(state.getRecord().withAutomaticSplits(isEnabled)); return getBalancer(); }
+
+AdminResult getBalancer() {
         return new AdminResult.Balancer(balancer.getStatus());
     }
 

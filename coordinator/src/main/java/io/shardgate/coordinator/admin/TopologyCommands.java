@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.codec.FormatLevels;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.DirectoryAdvice;
@@ -255,7 +256,7 @@ public final class TopologyCommands {
                 state,
                 pools,
                 Math.ceilDiv(command.shardCount(), Math.max(1, state.getGroups().size())));
-        state.saveCluster(state.getRecord().withClusterId(clusterId));
+        state.saveCluster(state.getRecord().withClusterId(clusterId).withAutomaticSplits(context.writer.getFormatLevel() >= FormatLevels.SHARD_SPLITS));
         state.savePools(PoolsRecord.EMPTY.withCatalog(new PoolCatalog(pools, null)));
         placeShards();
     }

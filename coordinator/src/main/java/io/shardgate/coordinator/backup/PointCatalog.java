@@ -135,7 +135,7 @@ final class PointCatalog {
 
     private static boolean hasRegression(RestorePoint previous, List<ShardChain> shards) {
         Map<Integer, Long> firstSequences =
-                shards.stream().collect(Collectors.toMap(ShardChain::shardId, ShardChain::firstSequence));
+                RestorePoint.computeFirstSequences(shards);
         return previous.shards().stream()
                 .anyMatch(chain -> firstSequences.getOrDefault(chain.shardId(), -1L) < chain.firstSequence());
     }

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.backup;
 
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.FormatRecord;
@@ -55,7 +57,7 @@ final class RestorePlan {
         entries.add(ClusterRecord.UNINITIALIZED
                 .withClusterId(clusterId)
                 .withPlacement(List.copyOf(state.getGroups().keySet()))
-                .withBalancer(state.getRecord().isBalancerEnabled()));
+                .withBalancer(state.getRecord().isBalancerEnabled()).withAutomaticSplits(!state.isInitialized() || state.getRecord().isSplitEnabled()));
         entries.add(new RestoreRecord(
                 clusterId,
                 source,
@@ -69,7 +71,11 @@ final class RestorePlan {
                     .toList();
             entries.add(GroupRecord.createInitial(group.id, new Membership(1, members, context.createRandomId())));
         }
-        return entries;
+        // The route of a child implies the splits of its ancestors.
+List<Integer> groupIds = List.copyOf(state.getGroups().keySet());
+List<Integer> childIds = command.shardIds().stream().filter(shardId -> !ShardIds.isRoot(shardId)).toList();
+for (int index = 0; index < childIds.size(); index++) { entries.add(new StoredMetadata.ShardRecord(new ShardRoute(childIds.get(index), 1, groupIds.get(index % groupIds.size())))); }
+return entries;
     }
 
     private static List<Long> listDiscardedIds(ClusterState state) {

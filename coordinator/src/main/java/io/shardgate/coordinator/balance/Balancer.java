@@ -160,7 +160,7 @@ public final class Balancer {
                 getImbalance(),
                 countOwnMoves(),
                 isEnabled ? lastDecision : "the balancer is off",
-                state.shardPins.listShardIds());
+                state.shardPins.listShardIds(), state.getRecord().isSplitEnabled());
     }
 
     /** A full disk cannot wait until the load is known. */

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.protocol.ShardIds;
+import java.util.Comparator;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -12,6 +14,7 @@ import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.core.topology.StoreHealth.DamagedStore;
 import java.util.List;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -58,11 +61,11 @@ public final class DirectoryAdvice {
     public static void handleDeletionRequest(ClusterState state, Peer sender, DeletionRequest request) {
         List<ShardRoute> owners = request.shardIds().stream()
                 .filter(shardId -> hasLiveOwner(state, shardId))
-                .map(shardId -> state.getShard(shardId).getRoute())
+                .map(shardId -> findOwnerRoute(state, shardId))
                 .toList();
         if (request.clusterId() == state.getClusterId() && !owners.isEmpty()) {
             List<ShardLoss> losses = owners.stream()
-                    .map(owner -> new ShardLoss(owner.shardId(), state.recoveryRecords.listLostRanges(owner.shardId())))
+                    .map(owner -> new ShardLoss(owner.shardId(), listLostRanges(state, owner.shardId())))
                     .toList();
             sender.sendMessage(new DeletionGrant(request.incarnation(), request.requestNanos(), owners, losses));
         }
@@ -70,20 +73,33 @@ public final class DirectoryAdvice {
 
     /** Returns whether a forced recovery may have given up writes of the shard. False is reliable only with a live owner. */
     public static boolean hasLostWrites(ClusterState state, int shardId) {
-        return state.recoveryRecords.listLostRanges(shardId).stream().anyMatch(range -> !range.isRestart());
+        return listLostRanges(state, shardId).stream().anyMatch(range -> !range.isRestart());
     }
 
     /** Returns whether any node reports that no majority decided the last scrub of one of {@code shardIds}. */
     public static boolean hasDisputedShard(ClusterState state, List<Integer> shardIds) {
         return state.getNodes().values().stream()
                 .flatMap(node -> getHealth(node).mismatchedShardIds().stream())
-                .anyMatch(shardIds::contains);
+                .anyMatch(disputedId -> shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, disputedId)));
     }
 
     /** Returns whether the shard is intact on the serving primary of its owner, and on a second verified member. */
     public static boolean hasLiveOwner(ClusterState state, int shardId) {
-        Shard shard = state.findShard(shardId);
-        Group owner = shard == null || !shard.isActivated()
+ List<Shard> shards = state.listOverlappingShards(shardId);
+ return !shards.isEmpty() && shards.stream().allMatch(shard -> isLive(state, shard));
+}
+
+/** A split shard is represented by its descendant of the lowest generation, and the clone of an unsplit shard by that shard. */
+private static ShardRoute findOwnerRoute(ClusterState state, int shardId) {
+ ShardRoute route = state.listOverlappingShards(shardId).stream().map(Shard::getRoute).min(Comparator.comparingLong(ShardRoute::generation)).orElseThrow();
+ return new ShardRoute(shardId, route.generation(), route.groupId());
+}
+
+private static List<SequenceRange> listLostRanges(ClusterState state, int shardId) {
+ return state.listOverlappingShards(shardId).stream().flatMap(shard -> state.recoveryRecords.listLostRanges(shard.id).stream()).distinct().toList();
+}
+
+private static boolean isLive(ClusterState state, Shard shard) { Group owner =  !shard.isActivated()
                 ? null
                 : state.getGroups().get(shard.getRoute().groupId());
         // A follower that has yet to apply a move reports no damage of its shard, so the primary must be intact too.

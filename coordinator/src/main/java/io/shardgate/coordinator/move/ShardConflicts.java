@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.move;
 
+import java.util.stream.IntStream;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
@@ -32,15 +33,9 @@ public final class ShardConflicts {
     void compareReports(Group claimant, List<ShardReport> reports) {
         conflicts.removeIf(conflict -> conflict.claimantId() == claimant.id || state.isRemoved(conflict.claimantId()));
         for (ShardReport claim : reports) {
-            Shard shard = state.findShard(claim.route().shardId());
-            if (shard != null
-                    && claim.isServed()
-                    && shard.getRoute().groupId() != claimant.id
-                    && streamOwnerClaims(shard)
-                            .anyMatch(owned ->
-                                    !isSuperseded(shard, owned, claim) && !isSuperseded(shard, claim, owned))) {
-                conflicts.add(new Conflict(shard.id, shard.getRoute().groupId(), claimant.id));
-            }
+            for (Shard shard : claim.isServed() ? state.listOverlappingShards(claim.route().shardId()) : List.<Shard>of()) {
+if (shard.getRoute().groupId() != claimant.id && streamOwnerClaims(shard).anyMatch(owned -> !isSuperseded(shard, owned, claim) && !isSuperseded(shard, claim, owned))) {
+ IntStream.of(shard.id, claim.route().shardId()).distinct().forEach(shardId -> conflicts.add(new Conflict(shardId, shard.getRoute().groupId(), claimant.id))); } }
         }
         reportingGroupIds.add(claimant.id);
         hasVerdict = hasVerdict

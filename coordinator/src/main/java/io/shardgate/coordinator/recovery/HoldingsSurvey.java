@@ -81,7 +81,7 @@ final class HoldingsSurvey {
         }
 
         List<StoreView> listStores(int shardId) {
-            return storesByShardId.getOrDefault(shardId, List.of());
+            return Stream.concat(storesByShardId.getOrDefault(shardId, List.of()).stream(), AncestorStores.streamCopies(this, shardId)).toList();
         }
     }
 
@@ -223,7 +223,7 @@ final class HoldingsSurvey {
     private boolean holdsShardOfGroup(Node node) {
         return node.getStoredShardIds() != null
                 && node.getStoredShardIds().stream()
-                        .flatMap(shardId -> Stream.ofNullable(state.findShard(shardId)))
+                        .flatMap(shardId -> state.listOverlappingShards(shardId).stream())
                         .anyMatch(shard -> shard.getRoute().groupId() == group.id);
     }
 

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.recovery;
 
+import io.shardgate.protocol.ShardIds;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
@@ -82,7 +84,7 @@ final class RecoveryPlan {
             // The records of moves may be lost as well, so any group may have received a shard.
             state.getGroups().keySet().forEach(this::requireGroupState);
         }
-        state.getShards().forEach(this::planShard);
+        IntStream.range(0, state.createPoolTable().getRootCount()).mapToObj(state::getShard).forEach(root -> planShard(root, root.getRoute()));
         keptShards.stream().filter(kept -> !kept.isUnchanged()).forEach(kept -> findAwaitedNodes(survey, kept));
     }
 
@@ -96,8 +98,7 @@ final class RecoveryPlan {
      */
     List<SequenceRange> listEarlierLostRanges(int shardId, long sequence) {
         return Stream.concat(
-                        Stream.of(state.recoveryRecords.listLostRanges(shardId)),
-                        streamViews(answers, shardId).map(ShardView::lostRanges))
+                        ShardIds.streamPath(shardId).mapToObj(state.recoveryRecords::listLostRanges), streamHistoryViews(answers, shardId).map(ShardView::lostRanges))
                 .map(ranges ->
                         ranges.stream().filter(range -> range.last() < sequence).toList())
                 .max(Comparator.comparingLong(
@@ -110,7 +111,7 @@ final class RecoveryPlan {
         return keptShards.stream()
                 .flatMap(kept -> Stream.ofNullable(kept.copy()))
                 .filter(copy -> {
-                    long loggedSequence = streamViews(primariesByGroupId.values(), copy.shardId())
+                    long loggedSequence = streamHistoryViews(primariesByGroupId.values(), copy.shardId())
                             .mapToLong(ShardView::sequence)
                             .max()
                             .orElse(-1);
@@ -152,7 +153,7 @@ final class RecoveryPlan {
         return Stream.of(
                         Stream.of(state.getShard(shardId).getSequence()),
                         listEarlierLostRanges(shardId, Long.MAX_VALUE).stream().map(SequenceRange::last),
-                        streamViews(answers, shardId).map(ShardView::sequence),
+                        streamHistoryViews(answers, shardId).map(ShardView::sequence),
                         answers.stream()
                                 .flatMap(answer -> answer.listStores(shardId).stream())
                                 .map(StoreView::sequence))
@@ -160,16 +161,17 @@ final class RecoveryPlan {
                 .reduce(0L, Math::max);
     }
 
-    private void planShard(Shard shard) {
+    /** {@code knownRoute} is that of the map, or a later one that follows from the split of the parent. */
+private void planShard(Shard shard, ShardRoute knownRoute) {
         List<Answer> reporters = primariesByGroupId.values().stream()
                 .filter(answer -> isRouteCredible(shard, answer))
                 .toList();
         ShardRoute route = streamViews(reporters, shard.id)
                 .map(ShardView::route)
-                .reduce(shard.getRoute(), (newest, other) -> other.generation() > newest.generation() ? other : newest);
-        if (route.generation() == 0) {
-            return;
-        }
+                .reduce(knownRoute, RecoveryPlan::selectNewerRoute);
+if (route.generation() == 0) { return; }
+Optional<ShardRoute> splitRoute = findSplitRoute(shard, route);
+if (splitRoute.isPresent()) { planChildren(splitRoute.get()); return; }
         routesByShardId.put(shard.id, route);
         List<MovePlan> moves = listCurrentMoves(shard, route);
         boolean hasCopy = candidates.stream()
@@ -225,7 +227,25 @@ final class RecoveryPlan {
                                         >= view.route().generation()));
     }
 
-    private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {
+    /** A split stands if the map or any node shows it. Otherwise the parent continues, above the generation of its lost children. */
+private Optional<ShardRoute> findSplitRoute(Shard shard, ShardRoute route) {
+ return Stream.concat(Stream.of(shard.getRoute(), route).filter(ShardRoute::isSplit),
+    streamViews(answers, shard.id).map(ShardView::route).filter(shown -> route.groupId() == group.id && shown.equals(route.createSplitRoute()))).findFirst();
+}
+
+private void planChildren(ShardRoute splitRoute) { routesByShardId.put(splitRoute.shardId(), splitRoute);
+ // Rebuilt metadata may know the split from one child only. The other then has the owner that the kept log names.
+ ShardRoute origin = splitRoute.groupId() >= 0 ? splitRoute : streamHistoryViews(primariesByGroupId.values(), splitRoute.shardId())
+   .map(ShardView::route).reduce(RecoveryPlan::selectNewerRoute).filter(route -> route.groupId() == group.id).orElse(splitRoute);
+ for (int childId : ShardIds.listChildIds(splitRoute.shardId())) {
+  Shard child = state.getShard(childId);
+  planShard(child, origin.groupId() < 0 ? child.getRoute() : selectNewerRoute(child.getRoute(), new ShardRoute(childId, origin.generation(), origin.groupId())));
+ }
+}
+
+private static ShardRoute selectNewerRoute(ShardRoute newest, ShardRoute other) { return other.generation() > newest.generation() ? other : newest; }
+
+private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {
         int shardId = kept.route().shardId();
         ShardCopy copy = kept.copy();
         for (Answer holder : answers) {
@@ -253,7 +273,7 @@ final class RecoveryPlan {
                     && node.getRefusalReason().isEmpty()
                     && !group.getMembership().hasMember(node.getId())
                     && storedShardIds != null
-                    && storedShardIds.contains(shardId)) {
+                    && storedShardIds.stream().anyMatch(storedId -> ShardIds.containsShard(storedId, shardId))) {
                 nodeWaitReasons.add(node.getId() + " has a store of shard " + shardId + ", and must join its group");
             }
         }
@@ -365,4 +385,8 @@ final class RecoveryPlan {
     private static Stream<ShardView> streamViews(Collection<Answer> answers, int shardId) {
         return answers.stream().flatMap(answer -> Stream.ofNullable(answer.findView(shardId)));
     }
+
+
+/** Includes the views of the shard's ancestors. */
+private static Stream<ShardView> streamHistoryViews(Collection<Answer> answers, int shardId) { return ShardIds.streamPath(shardId).boxed().flatMap(id -> streamViews(answers, id)); }
 }

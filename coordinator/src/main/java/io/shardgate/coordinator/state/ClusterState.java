@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.PoolsRecord;
@@ -51,7 +52,7 @@ public final class ClusterState {
     private final MapPublisher publisher;
     private ClusterRecord cluster;
     private PoolsRecord pools;
-    private PoolCatalog durableCatalog;
+    private PoolCatalog durableCatalog; private int rootCount;
 
     public ClusterState(CoordinatorContext context, MapPublisher publisher, StoredMetadata stored) {
         this.context = context;
@@ -76,7 +77,7 @@ public final class ClusterState {
         }
         cluster.removedGroupIds().forEach(publisher::publishRemoval);
         createShards();
-        stored.shardRoutes().forEach(this::applyRoute);
+        stored.shardRoutes().stream().sorted(Comparator.comparingInt(ShardRoute::shardId)).forEach(this::applyRoute);
         publisher.publishClusterId(cluster.clusterId());
         publisher.publishPools(durableCatalog);
     }
@@ -202,9 +203,19 @@ public final class ClusterState {
         return shards.get(shardId);
     }
 
-    public Shard requireShard(int shardId) throws AdminCommandException {
-        Shard shard = findShard(shardId);
-        if (shard == null) {
+    public boolean isSplit(int shardId) { Shard shard = knownShards.get(shardId); return shard != null && shard.getRoute().isSplit(); }
+
+/** Returns the unsplit shards with slots of {@code shardId}: itself, its descendants or one ancestor. An unknown pool has none. */
+public List<Shard> listOverlappingShards(int shardId) {
+ if (shardId < 0 || shardId >= ShardIds.ID_LIMIT || ShardIds.getRootId(shardId) >= rootCount) { return List.of(); }
+ return ShardIds.streamPath(shardId).filter(id -> shards.containsKey(id) || isSplit(id)).limit(1)
+   .flatMap(id -> ShardIds.streamLeaves(id, this::isSplit)).mapToObj(this::getShard).toList();
+}
+
+public Shard requireShard(int shardId) throws AdminCommandException {
+        Shard shard = findShard(shardId); if (isSplit(shardId)) {
+ throw new AdminCommandException("shardId=" + shardId + " was split into the shards " + ShardIds.listChildIds(shardId));
+} else if (shard == null) {
             throw new AdminCommandException("shardId=" + shardId + " does not exist: shardCount=" + shards.size());
         }
         return shard;
@@ -288,10 +299,10 @@ public final class ClusterState {
     }
 
     private void createShards() {
-        int shardCount = createPoolTable().getRootCount();
+        rootCount = createPoolTable().getRootCount();
         List<Integer> groupIds = cluster.initialGroupIds();
-        for (int shardId = 0; shardId < shardCount; shardId++) {
-            shards.put(shardId, getShard(shardId));
+        for (int shardId = 0; shardId < rootCount; shardId++) {
+            if (!isSplit(shardId)) { shards.put(shardId, getShard(shardId)); }
             if (!groupIds.isEmpty() && shardId < ClusterIds.getDefaultShardCount(getClusterId())) {
                 applyRoute(new ShardRoute(shardId, 1, groupIds.get(shardId % groupIds.size())));
             }
@@ -304,14 +315,32 @@ public final class ClusterState {
         }
     }
 
-    private boolean applyRoute(ShardRoute route) {
-        Shard shard = findShard(route.shardId());
-        if (shard == null || route.generation() <= shard.getRoute().generation()) {
-            return false;
-        }
-        setRoute(shard, route);
-        return true;
-    }
+    /** The map never undoes a split. The route of a child proves the splits of its ancestors, unless a recovery has undone them. */
+private boolean applyRoute(ShardRoute route) {
+ Shard shard = findShard(route.shardId());
+ if (shard == null) {
+  Shard ancestor = listOverlappingShards(route.shardId()).stream().findFirst().orElse(null);
+  if (ancestor == null || isSplit(route.shardId()) || route.generation() < Math.max(1, ancestor.getRoute().generation())) { return false; }
+  splitShard(ancestor, new ShardRoute(ancestor.id, Math.max(route.generation(), ancestor.getRoute().generation() + 1), -1, true));
+  return applyRoute(route);
+ } else if (route.generation() <= shard.getRoute().generation()) { return false; }
+ else if (route.isSplit()) { splitShard(shard, route); } else { setRoute(shard, route); }
+ return true;
+}
+
+private void splitShard(Shard parent, ShardRoute route) {
+ shards.remove(parent.id);
+ setRoute(parent, route);
+ parent.setActivatedGeneration(route.generation());
+ for (int childId : ShardIds.listChildIds(parent.id)) {
+  Shard child = getShard(childId);
+  child.inheritFrom(parent);
+  shards.put(childId, child);
+  if (shardPins.isPinned(parent.id)) { shardPins.pinShard(childId); }
+ }
+ shardPins.unpinShard(parent.id);
+ route.listChildRoutes().forEach(this::applyRoute);
+}
 
     private void setRoute(Shard shard, ShardRoute route) {
         Group formerOwner = groups.get(shard.getRoute().groupId());
@@ -319,8 +348,7 @@ public final class ClusterState {
             formerOwner.shardIds.remove(shard.id);
         }
         Group owner = groups.get(route.groupId());
-        if (owner != null) {
-            owner.shardIds.add(shard.id);
+        if (owner != null && !route.isSplit()) { owner.shardIds.add(shard.id);
         }
         shard.route = route;
         publisher.publishShard(route);

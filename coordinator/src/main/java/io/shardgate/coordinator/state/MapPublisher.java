@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.protocol.ShardIds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -79,7 +80,7 @@ public final class MapPublisher {
                     .findFirst()
                     .ifPresent(firstNewPool -> List.copyOf(shardRoutes.values()).stream()
                             .map(Versioned::value)
-                            .filter(route -> route.shardId() >= firstNewPool.firstShardId())
+                            .filter(route -> ShardIds.getRootId(route.shardId()) >= firstNewPool.firstShardId())
                             .forEach(this::publishShard));
         }
     }

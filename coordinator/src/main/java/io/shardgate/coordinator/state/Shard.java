@@ -27,7 +27,7 @@ public final class Shard {
     @Nullable
     PoolDefinition pool;
 
-    long highestEndedMoveId;
+    private long untrimmedAtMillis = CoordinatorContext.NEVER; long highestEndedMoveId;
     long lastMoveEndedAtMillis = CoordinatorContext.NEVER;
 
     Shard(int id) {
@@ -35,7 +35,15 @@ public final class Shard {
         this.route = new ShardRoute(id, 0, -1);
     }
 
-    public ShardRoute getRoute() {
+    /** Until the child's own reports arrive, it is assumed to have half of the parent's load. */
+void inheritFrom(Shard parent) { pool = parent.pool; sequence = parent.sequence; load.sustained.inheritHalfOf(parent.load.sustained); }
+
+/** Returns when a report last showed that the store may have rows of the shard's sibling. */
+public long getUntrimmedAtMillis() { return untrimmedAtMillis; }
+
+public void setUntrimmedAtMillis(long untrimmedAtMillis) { this.untrimmedAtMillis = untrimmedAtMillis; }
+
+public ShardRoute getRoute() {
         return route;
     }
 

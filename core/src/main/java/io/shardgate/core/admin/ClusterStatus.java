@@ -145,6 +145,8 @@ public record ClusterStatus(
         for (PoolStatus pool : pools.subList(1, pools.size())) {
             table = table.withPool(pool.name(), pool.shardCount());
         }
-        return table;
-    }
+        return table.withShards(shards.stream().map(ShardStatus::shardId).toList()); }
+
+/** Requires a shard that exists and is not split. */
+public ShardStatus getShard(int shardId) { return shards.stream().filter(shard -> shard.shardId() == shardId).findFirst().orElseThrow(); }
 }

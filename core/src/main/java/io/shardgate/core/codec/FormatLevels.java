@@ -25,7 +25,10 @@ public final class FormatLevels {
     /** The first level at which a restarted coordinator relies on its continuity record. An earlier release would not update it. */
     public static final int COORDINATOR_CONTINUITY = 4;
 
-    private FormatLevels() {}
+    /** The first level at which a shard may be split. */
+public static final int SHARD_SPLITS = 4;
+
+private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */
     public static void checkSupported(String subject, int formatLevel, int maxFormatLevel) {

@@ -84,6 +84,9 @@ public interface Disk {
      */
     ShardStore installCopy(CheckpointCopy copy, StoreId storeId);
 
-    /** Deletes a checkpoint that {@link ShardStore#createCheckpoint} returned. A restart deletes all of them. */
+    /** Like {@link #installCopy}, for a checkpoint of this disk. The store shares the checkpoint's files, and outlasts it. */
+ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId);
+
+/** Deletes a checkpoint that {@link ShardStore#createCheckpoint} returned. A restart deletes all of them. */
     void deleteCheckpoint(CheckpointLocation checkpoint);
 }

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.ClockReading;
@@ -292,7 +293,19 @@ public sealed interface ControlMessage extends Message {
     @Tag(83)
     record AbortMove(@Tag(1) MovePlan plan, @Tag(2) String reason) implements ControlMessage {}
 
-    /** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
+    /**
+ * Asks a member to keep the stores of the children of {@code route} ready, for as long as the request is repeated.
+ *
+ * @param isSwitchDue the primary is to log the split
+ */
+@Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
+record SplitRequest(@Tag(1) ShardRoute route, @Tag(2) boolean isSwitchDue) implements ControlMessage {}
+
+/** {@code refusal} is empty unless the member cannot take part in the split. */
+@Tag(value = 521, level = FormatLevels.SHARD_SPLITS)
+record SplitReply(@Tag(1) ShardRoute route, @Tag(2) long incarnation, @Tag(3) boolean isReady, @Tag(4) String refusal) implements ControlMessage {}
+
+/** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
 
@@ -362,6 +375,7 @@ public sealed interface ControlMessage extends Message {
      * @param move the running move out of this group, or else the last one
      * @param scannedKeyCount the keys that {@code SCAN} has returned; cumulative like {@code readCount}
      * @param lostRanges the sequences that forced recoveries have skipped, oldest first
+     * @param isTrimPending {@code sizeBytes} may include rows of the shard's sibling
      */
     record ShardReport(
             @Tag(1) ShardRoute route,
@@ -374,5 +388,7 @@ public sealed interface ControlMessage extends Message {
             @Tag(8) long writeCount,
             @Tag(9) @Nullable MoveProgress move,
             @Tag(10) long scannedKeyCount,
-            @Tag(11) List<SequenceRange> lostRanges) {}
+            @Tag(11) List<SequenceRange> lostRanges, @Tag(20) boolean isTrimPending) {
+public ShardReport(ShardRoute route, boolean isServed, boolean isImporting, long highestMoveId, long sequence, long sizeBytes, long readCount, long writeCount, @Nullable MoveProgress move, long scannedKeyCount, List<SequenceRange> lostRanges) {
+this(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, lostRanges, false); } }
 }

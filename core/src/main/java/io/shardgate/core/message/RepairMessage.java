@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.ShardDispute;
@@ -47,7 +48,10 @@ public sealed interface RepairMessage extends Message {
             @Tag(43) long diskId,
             @Tag(72) List<ShardDispute> disputes)
             implements RepairMessage {
-        /** Returns the content of the sender's store of a disputed shard, if it is known. */
+        /** The sender may be on the other side of a split of {@code shardId} or of its parent. */
+public boolean isDamaged(int shardId) { return !damagedShardIds.isEmpty() && damagedShardIds.stream().anyMatch(damagedId -> ShardIds.haveCommonSlots(damagedId, shardId)); }
+
+/** Returns the content of the sender's store of a disputed shard, if it is known. */
         public Optional<ShardDispute.StoreContent> findDisputedContent(int shardId) {
             return ShardDispute.findDispute(disputes, shardId).map(ShardDispute::content);
         }

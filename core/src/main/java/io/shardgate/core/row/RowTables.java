@@ -1,5 +1,6 @@
 package io.shardgate.core.row;
 
+import io.shardgate.protocol.command.ScanCursors;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -27,7 +28,7 @@ public final class RowTables {
     public static final byte ANNOTATIONS = 'N';
 
     public static final byte PERMANENT_REQUESTS = 'P';
-    public static final byte RETENTION = 'R';
+    public static final byte RETENTION = 'R'; public static final byte TRIM_PROGRESS = 'S';
     public static final byte UNREFERENCED_CHUNKS = 'T';
 
     private RowTables() {}
@@ -50,7 +51,10 @@ public final class RowTables {
         return ByteBuffer.wrap(key).getInt(key[0] == HEADS ? 1 : RowReader.SCAN_PREFIX_BYTES);
     }
 
-    /** Returns the smallest key of {@code table}. */
+    /** Requires {@link #hasTagPrefix}. */
+public static int getSlot(byte[] key) { return ScanCursors.getSlot((long) getTagPrefix(key) << Integer.SIZE); }
+
+/** Returns the smallest key of {@code table}. */
     public static byte[] createStartKey(byte table) {
         return new byte[] {table};
     }

@@ -1,5 +1,7 @@
 package io.shardgate.disk.store;
 
+import java.util.Objects;
+import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -8,6 +10,8 @@ import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +68,21 @@ public final class Checkpoints {
         return checkpointsById.get(checkpointId);
     }
 
-    public void deleteCheckpoint(String checkpointId) throws IOException {
+    /** Returns a new, durable store directory with hard links to the table files of a served checkpoint. */
+public Path cloneCheckpoint(String checkpointId) throws IOException {
+  ServedCheckpoint checkpoint = Objects.requireNonNull(findCheckpoint(checkpointId));
+  deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
+  Path directory = Files.createDirectory(parentDirectory.resolve("checkpoint-" + UUID.randomUUID()));
+  for (CheckpointFile file : checkpoint.files()) {
+    Path source = checkpoint.directory().resolve(file.name());
+    if (file.name().endsWith(FileVerifier.TABLE_SUFFIX)) { Files.createLink(directory.resolve(file.name()), source); }
+    else { try (FileChannel copy = FileChannel.open(Files.copy(source, directory.resolve(file.name())), StandardOpenOption.WRITE)) { copy.force(true); } }
+  }
+  StoreDirectory.writeFormatFile(directory);
+  return directory;
+}
+
+public void deleteCheckpoint(String checkpointId) throws IOException {
         ServedCheckpoint checkpoint = checkpointsById.remove(checkpointId);
         if (checkpoint != null) {
             deleter.deleteIfExists(checkpoint.directory());

@@ -106,14 +106,14 @@ final class CommandBatcher {
                 pipeline.cancelBatch(batch);
             } else if (result.isError()) {
                 batch.forEach(pending -> pipeline.failCommand(
-                        pending, result, SessionReplies.appendToken(pending.session, shardId, result, result.reply())));
+                        pending, result, SessionReplies.appendToken(pending.session, result, result.reply())));
             } else {
-                completeBatch(batch, shardId, exec, result);
+                completeBatch(batch, exec, result);
             }
         });
     }
 
-    private void completeBatch(List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result) {
+    private void completeBatch(List<PendingCommand> batch, DataCommand exec, CallResult result) {
         List<byte[]> replies = RespValues.splitArray(result.reply());
         if (!exec.isWrite()) {
             pipeline.getCredit().recordReadReply(result.reply().length);
@@ -125,11 +125,11 @@ final class CommandBatcher {
             byte[] prefix = session == null || reply[0] == '-'
                     ? null
                     : SessionReplies.encodeTokenPrefix(
-                            session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
+                            session.token(),  new CallResult[] {result});
             pipeline.completeCommand(
                     pending,
                     prefix,
-                    reply[0] == '-' ? SessionReplies.appendToken(session, shardId, result, reply) : reply);
+                    reply[0] == '-' ? SessionReplies.appendToken(session, result, reply) : reply);
         }
     }
 

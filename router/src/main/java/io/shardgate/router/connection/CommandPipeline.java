@@ -226,7 +226,7 @@ final class CommandPipeline {
             case EXECUTED, DUPLICATE -> hasExpiredInStall(command, reply) ? BEHIND_EXPIRED_WRITE : null;
             case BADTOKEN -> null;
             case NOSPACE, CLUSTERDOWN, DROPPED -> error;
-            case TRYAGAIN ->
+            case TRYAGAIN, SPLIT ->
                 throw new IllegalStateException("the ordered command at index=" + command.index + " got TRYAGAIN");
             case TIMEOUT -> router.getSettings().hasOrderedTimeout() ? null : CallResult.BEHIND_UNRESOLVED_WRITE;
             case INDETERMINATE -> {

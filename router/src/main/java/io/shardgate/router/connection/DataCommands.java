@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.command.PoolTable;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -103,9 +104,9 @@ final class DataCommands {
         ShardRequest request = new ShardRequest(
                 part.shardId(),
                 part.command(),
-                session == null ? NO_SEQUENCE : session.token().getSequence(part.shardId()),
+                session == null ? NO_SEQUENCE : part.findTokenSequence(session.token(), router.getPools()),
                 session == null || pending.isWrite ? NO_SEQUENCE : computeFloor(part.shardId(), slots),
-                session != null && (session.isFresh() || slots.length == 0),
+                session != null && (session.isFresh() || slots.length == 0 || (!pending.isWrite && hasOnlyRelatedEntries(session.token(), part))),
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
@@ -126,7 +127,11 @@ final class DataCommands {
         });
     }
 
-    private long computeFloor(int shardId, int[] slots) {
+    /** A session's first read of a child is fresh. The entry of an ancestor is still sent, so that a lost one is refused. */
+private boolean hasOnlyRelatedEntries(SessionToken token, ShardCommand part) {
+ return token.getSequence(part.shardId()) == NO_SEQUENCE && part.findTokenSequence(token, router.getPools()) != NO_SEQUENCE; }
+
+private long computeFloor(int shardId, int[] slots) {
         long floorSequence = floors.getShardFloor(shardId);
         for (int slot : slots) {
             floorSequence = Math.max(floorSequence, floors.getFloor(slot));
@@ -138,7 +143,7 @@ final class DataCommands {
         if (pipeline.isClosed() && !command.isWrite()) {
             return;
         }
-        List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getPools());
+        PoolTable pools = router.getPools(); List<ShardCommand> parts = ShardCommand.splitCommand(command, pools);
         long requestBytes = Arguments.estimateHeapBytes(command.arguments());
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
@@ -149,26 +154,31 @@ final class DataCommands {
         added.batchableCommand = mayBeBatched && CommandBatcher.isBatchable(command) ? command : null;
         if (session != null) {
             added.session = session;
-            added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());
+            added.tokenSequence = parts.getFirst().findTokenSequence(session.token(), router.getPools());
         }
         pipeline.addCommand(added, requestBytes, pending -> {
             if (CommandBatcher.findBatchableSuccessor(pending) != null) {
                 batcher.sendBatch(pending, parts.getFirst().shardId());
                 return;
             }
-            sendParts(pending, parts, results -> {
-                byte[] prefix =
-                        session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), parts, results);
-                byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, parts, results);
-                // The parts must be unreachable before a conversion to RESP2 copies the reply again.
-                Arrays.fill(results, null);
-                pipeline.completeCommand(pending, prefix, reply);
-            });
-        });
-    }
+            sendCommand(pending, command, pools, parts); }); }
+
+/** {@code parts} are those of {@code command} in {@code pools}. */
+private void sendCommand(PendingCommand pending, DataCommand command, PoolTable pools, List<ShardCommand> parts) {
+ SessionOptions session = pending.session;
+ ResultCollector collector = new ResultCollector(pending, parts, results -> {
+  byte[] prefix = session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), results);
+  byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, pools, parts, results);
+  // The parts must be unreachable before a conversion to RESP2 copies the reply again.
+  Arrays.fill(results, null);
+  pipeline.completeCommand(pending, prefix, reply);
+ });
+ collector.replanner = () -> sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
+ collector.sendNextParts();
+}
 
     /** Combines the replies of an {@code EXISTS} or {@code MGET} that spans shards. */
-    private byte[] combineReplies(DataCommand command, List<ShardCommand> parts, CallResult[] results) {
+    private static byte[] combineReplies(DataCommand command, PoolTable pools, List<ShardCommand> parts, CallResult[] results) {
         if (command.type() == CommandType.EXISTS) {
             long keyCount = 0;
             for (CallResult result : results) {
@@ -182,7 +192,7 @@ final class DataCommands {
         return RespValues.interleaveArrays(
                 Arrays.stream(results).map(CallResult::reply).toList(),
                 keyIndex -> Objects.requireNonNull(
-                        partIndexesByShardId.get(router.getPools().computeShardId(keys.get(keyIndex)))));
+                        partIndexesByShardId.get(pools.computeShardId(keys.get(keyIndex)))));
     }
 
     /** Sends the parts of one command, and waits for them. After an error it sends no further part, and keeps no further reply. */
@@ -193,7 +203,11 @@ final class DataCommands {
         private final Consumer<CallResult[]> callback;
         private final boolean isPaced;
         private final RequestOrigin origin;
-        private int sentCount;
+        
+/** Starts the command again after a split. Absent if each part has a single slot. */
+private @Nullable Runnable replanner;
+
+private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
         private @Nullable CallResult error;
@@ -231,7 +245,7 @@ final class DataCommands {
                 error = new CallResult(
                         result.status(),
                         SessionReplies.appendToken(
-                                pending.session, parts.get(partIndex).shardId(), result, result.reply()),
+                                pending.session, result, result.reply()),
                         result.sequence());
             } else if (error == null) {
                 results[partIndex] = result;
@@ -249,8 +263,7 @@ final class DataCommands {
                 pipeline.getCredit().recordReadReply((int) replyBytes);
             }
             if (error == null) {
-                callback.accept(results);
-            } else {
+                callback.accept(results); } else if (error.status() == CallResult.Status.SPLIT) { Objects.requireNonNull(replanner).run(); } else {
                 pipeline.failCommand(pending, error, error.reply());
             }
         }

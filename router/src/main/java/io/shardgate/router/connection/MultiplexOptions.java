@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasDeadlines whether each {@code CALL} has a timeout after its request ID
  * @param supportsPools whether the client computes shards from the list of pools
+ * @param supportsSplits whether the client keeps an entry for each child that the router announces
  * @param clientName names the client process, whose connections then share one part of each queue
  */
 record MultiplexOptions(
-        boolean isFragmenting, boolean hasDeadlines, boolean supportsPools, byte @Nullable [] clientName) {
+        boolean isFragmenting, boolean hasDeadlines, boolean supportsPools, boolean supportsSplits, byte @Nullable [] clientName) {
     static MultiplexOptions parseOptions(byte[][] arguments) {
         boolean isFragmenting = false;
         boolean hasDeadlines = false;
-        boolean supportsPools = false;
+        boolean supportsPools = false; boolean supportsSplits = false;
         byte[] clientName = null;
         for (int index = 1; index < arguments.length; index++) {
             if (Arguments.isKeyword(arguments[index], "FRAGMENTS")) {
@@ -24,14 +25,14 @@ record MultiplexOptions(
             } else if (Arguments.isKeyword(arguments[index], "DEADLINES")) {
                 hasDeadlines = true;
             } else if (Arguments.isKeyword(arguments[index], "POOLS")) {
-                supportsPools = true;
+                supportsPools = true; } else if (Arguments.isKeyword(arguments[index], "SPLITS")) { supportsSplits = true;
             } else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
                 clientName = ClientState.parseName(arguments[++index]);
             } else {
                 throw new CommandException(
-                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [CLIENT <name>]");
+                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [SPLITS] [CLIENT <name>]");
             }
         }
-        return new MultiplexOptions(isFragmenting, hasDeadlines, supportsPools, clientName);
+        return new MultiplexOptions(isFragmenting, hasDeadlines, supportsPools, supportsSplits, clientName);
     }
 }

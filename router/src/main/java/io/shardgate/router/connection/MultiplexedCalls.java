@@ -1,5 +1,9 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.FoldedSequences;
+import java.util.HashSet;
+import java.util.Set;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_WINDOW_BYTES;
@@ -67,10 +71,10 @@ final class MultiplexedCalls {
     private final ReplyFragments fragments;
     private final ClientState client;
     private final StallGuard stallGuard;
-    private int announcedPoolCount = 1;
+    private final Set<Integer> announcedShardIds = new HashSet<>(); private int announcedPoolCount = 1;
     private boolean isFragmenting;
     private boolean hasDeadlines;
-    private boolean supportsPools;
+    private boolean supportsPools; private boolean supportsSplits;
 
     /** When a call last began to arrive, was complete, or had its progress reported. */
     private long uploadStartNanos;
@@ -97,7 +101,7 @@ final class MultiplexedCalls {
     void enableOptions(MultiplexOptions options) {
         isFragmenting |= options.isFragmenting();
         hasDeadlines |= options.hasDeadlines();
-        supportsPools |= options.supportsPools();
+        supportsPools |= options.supportsPools(); supportsSplits |= options.supportsSplits();
         uploadStartNanos = router.getEnvironment().getNanoTime();
     }
 
@@ -218,7 +222,7 @@ final class MultiplexedCalls {
             pushPools();
         }
         countCall(1, arrival.requestBytes());
-        router.submitRequest(request, new PendingCall(callId, request, arrival.requestBytes()));
+        router.submitRequest(request, new PendingCall(arrival, request));
     }
 
     /** Adds a call to the connection's counts, or with {@code sign} -1 removes it. */
@@ -277,7 +281,7 @@ final class MultiplexedCalls {
                 part.command(),
                 sequence,
                 NO_SEQUENCE,
-                freshFlag == 1,
+                freshFlag == 1 || (isFolding(part.shardId()) && !command.isWrite()),
                 requestId,
                 deadlineNanos,
                 false,
@@ -292,7 +296,22 @@ final class MultiplexedCalls {
                 clientDeadlineNanos);
     }
 
-    private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
+    /** Returns whether the client keeps the entry of {@code shardId} under the ID of its root. */
+private boolean isFolding(int shardId) { return !supportsSplits && !ShardIds.isRoot(shardId); }
+
+private long computeEntry(CallResult result, long tokenSequence) {
+ long entry = result.computeTokenEntry(tokenSequence);
+ return entry != NO_SEQUENCE && isFolding(result.shardId()) ? FoldedSequences.foldSequence(tokenSequence, router.getEnvironment().getWallClockMillis()) : entry;
+}
+
+/** The client must know a child before it records that child's first sequence. */
+private void announceShard(int shardId) {
+ if (supportsSplits && !ShardIds.isRoot(shardId) && announcedShardIds.add(shardId)) {
+  channel.writeBytes(new RespWriter().writePushHeader(2).writeBulkString("shard").writeInteger(shardId).toByteArray());
+ }
+}
+
+private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
         long timeoutMillis = Arguments.parseInteger(timeoutText, "ERR timeout-ms must be an integer");
         if (timeoutMillis < 0) {
             throw new CommandException("ERR timeout-ms=" + timeoutMillis + " must not be negative");
@@ -338,14 +357,12 @@ final class MultiplexedCalls {
 
     /** One unanswered call. It copies what its result needs from the request, which has left the CPU cache by then. */
     private final class PendingCall implements Consumer<CallResult> {
-        private final long callId;
+        private final Arrival arrival; private final long callId;
         private final long tokenSequence;
         private final long requestBytes;
         private final @Nullable DataCommand scanCommand;
 
-        PendingCall(long callId, ShardRequest request, long requestBytes) {
-            this.callId = callId;
-            this.requestBytes = requestBytes;
+        PendingCall(Arrival arrival, ShardRequest request) { this.arrival = arrival; this.callId = arrival.callId(); this.requestBytes = arrival.requestBytes();
             tokenSequence = request.tokenSequence();
             scanCommand = CallCursors.hasScan(request.command()) ? request.command() : null;
         }
@@ -353,10 +370,10 @@ final class MultiplexedCalls {
         @Override
         public void accept(CallResult result) {
             countCall(-1, requestBytes);
-            if (!isClosed) {
+            if (result.status() == CallResult.Status.SPLIT) { admitCall(arrival, PoolRefresher.Outcome.NOT_REFRESHED); } else if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                writeReply(callId, result.computeTokenEntry(tokenSequence), reply);
+                announceShard(result.shardId()); writeReply(callId, computeEntry(result, tokenSequence), reply);
             }
             progressListener.run();
         }

@@ -14,12 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class SessionReplies {
     private SessionReplies() {}
 
-    static byte[] encodeTokenPrefix(SessionToken token, List<ShardCommand> parts, CallResult[] results) {
+    static byte[] encodeTokenPrefix(SessionToken token,  CallResult[] results) {
         SessionToken newToken = token;
-        for (int i = 0; i < results.length; i++) {
-            int shardId = parts.get(i).shardId();
-            newToken = newToken.raiseEntry(shardId, results[i].computeTokenEntry(token.getSequence(shardId)));
-        }
+        for (CallResult result : results) {
+ if (result.sequence() != NO_SEQUENCE) { newToken = newToken.raiseEntry(result.shardId(), result.computeTokenEntry(token.getInheritedSequence(result.shardId()))); } }
         byte[] text = newToken.encodeText();
         return new RespWriter(text.length + 32)
                 .writeArrayHeader(2)
@@ -28,9 +26,9 @@ final class SessionReplies {
     }
 
     /** Returns whether a node's error {@code reply} may reveal a state which the session's token does not cover. */
-    private static boolean revealsNewerState(SessionOptions session, int shardId, CallResult result, byte[] reply) {
+    private static boolean revealsNewerState(SessionOptions session,  CallResult result, byte[] reply) {
 
-        long entry = session.token().getSequence(shardId);
+        long entry = session.token().getInheritedSequence(result.shardId());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return entry != NO_SEQUENCE
                 && result.computeTokenEntry(entry) > entry
@@ -38,11 +36,11 @@ final class SessionReplies {
     }
 
     /** Appends the session's new token to an {@code error} that {@link #revealsNewerState}. */
-    static byte[] appendToken(@Nullable SessionOptions session, int shardId, CallResult result, byte[] error) {
-        if (session == null || !revealsNewerState(session, shardId, result, error)) {
+    static byte[] appendToken(@Nullable SessionOptions session,  CallResult result, byte[] error) {
+        if (session == null || !revealsNewerState(session, result, error)) {
             return error;
         }
-        SessionToken token = session.token().raiseEntry(shardId, result.sequence());
+        SessionToken token = session.token().raiseEntry(result.shardId(), result.sequence());
         return new RespWriter()
                 .writeEncoded(error, 0, error.length - 2)
                 .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))

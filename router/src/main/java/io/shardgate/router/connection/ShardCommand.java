@@ -1,5 +1,7 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
@@ -59,7 +61,12 @@ record ShardCommand(int shardId, DataCommand command) {
                         .toArray();
     }
 
-    int[] listClusterSlots(PoolTable pools) {
+    /** Returns the highest entry of {@code token} for the command's slots. For a single slot, it does not depend on the known splits. */
+long findTokenSequence(SessionToken token, PoolTable pools) {
+ return token.findMaxSequence(entryId -> entryId == shardId || (ShardIds.haveCommonSlots(entryId, shardId) && (!command.hasSingleSlot() || pools.getSlots(entryId).containsSlot(command.slot()))));
+}
+
+int[] listClusterSlots(PoolTable pools) {
         PoolTable.Pool pool = pools.getPoolOfShard(shardId);
         int[] slots = command.listSlots();
         for (int index = 0; index < slots.length; index++) {

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.protocol.ShardIds;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -10,9 +11,15 @@ import io.shardgate.protocol.RespWriter;
  *
  * @param reply one RESP3 value, possibly an error
  * @param sequence the shard sequence that the reply reflects, or {@code NO_SEQUENCE} if no node answered
+ * @param shardId the shard under which a session records {@code sequence}, which a split may have changed since the request
  */
-public record CallResult(Status status, byte[] reply, long sequence) {
-    public enum Status {
+public record CallResult(Status status, byte[] reply, long sequence, int shardId) { 
+public CallResult(Status status, byte[] reply, long sequence) { this(status, reply, sequence, ShardIds.NO_SHARD); }
+
+public enum Status {
+/** A read of several slots was not executed, because its shard was split. Its command must be planned again. */
+SPLIT,
+
         /** The command ran after the request reached this router. */
         EXECUTED,
         /** The reply is the stored one of an attempt that may be older than this request. */
@@ -39,7 +46,9 @@ public record CallResult(Status status, byte[] reply, long sequence) {
     public static final CallResult BEHIND_UNRESOLVED_WRITE = createError(
             Status.CLUSTERDOWN, "not executed, because the outcome of an earlier write on its slot is unknown");
 
-    public static final CallResult REPLY_TOO_LARGE =
+    public static final CallResult SPLIT = new CallResult(Status.SPLIT, RespWriter.encodeError("TRYAGAIN the shard was split"), NO_SEQUENCE);
+
+public static final CallResult REPLY_TOO_LARGE =
             new CallResult(Status.EXECUTED, RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR), NO_SEQUENCE);
 
     /** Returns an error whose prefix is the name of {@code status}. */

@@ -1,5 +1,8 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.command.DataCommand;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -94,7 +97,7 @@ public final class RequestDispatcher {
     public void handleOutageNotice(OutageNotice notice) {
         if (notice.clusterId() == routes.getClusterId()) {
             outages.handleReport(notice.shardIds().stream()
-                    .filter(shardId -> shardId < routes.getShardCount())
+                    .filter(shardId -> ShardIds.getRootId(shardId) < routes.getPools().getRootCount())
                     .toList());
         }
     }
@@ -238,7 +241,8 @@ public final class RequestDispatcher {
         if (withholdAfterStall(request, nowNanos) || withholdBehindUnresolvedWrite(request, nowNanos)) {
             return;
         }
-        if (!reserveExpectedReply(request)) {
+        if (!followSplits(request)) { completeRequest(request, CallResult.SPLIT, nowNanos); return; }
+if (!reserveExpectedReply(request)) {
             handleMissingCredit(request, nowNanos);
             return;
         }
@@ -337,7 +341,16 @@ public final class RequestDispatcher {
                 && !(request.isWrite && (request.isLarge() || request.isPastHalfOfTimeout(nowNanos)));
     }
 
-    /** Routes a request for which a window has room. */
+    /** Returns false if the request's shard was split, and its command may now span shards. A write keeps its request ID. */
+private boolean followSplits(RoutedRequest request) {
+ PoolTable pools = routes.getPools();
+ if (pools.isLeaf(request.shardId)) { return true; }
+ DataCommand command = request.shardRequest.command();
+ if (command.hasSingleSlot()) { request.changeShard(pools.findLeafId(ShardIds.getRootId(request.shardId), command.slot())); }
+ return command.hasSingleSlot();
+}
+
+/** Routes a request for which a window has room. */
     private void admitRequest(RoutedRequest request, long nowNanos) {
         if (!shedIfLate(request, nowNanos)) {
             routeRequest(request, nowNanos);
@@ -377,13 +390,11 @@ public final class RequestDispatcher {
         ShardRequest shardRequest = request.shardRequest;
         node.peer.sendMessage(new DataRequest(
                 requests.assignCallId(request),
-                routes.getClusterId(),
-                shardRequest.shardId(),
+                routes.getClusterId(), request.shardId,
                 request.generation,
                 request.term,
                 shardRequest.tokenSequence(),
-                shardRequest.isFresh(),
-                request.requestId,
+                shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()), request.requestId,
                 shardRequest.command().arguments(),
                 shardRequest.floorSequence(),
                 request.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,

@@ -83,7 +83,7 @@ public final class ResponseHandler {
         request.stopWaiting();
         deferredRequests.pendingWrites.releaseWrites(node, nowNanos);
         if (request.reservation.reserveReply(reply.reply().length)) {
-            dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
+            dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence(), request.entryShardId), nowNanos);
         } else {
             request.isOutcomeUnknown |= request.isWrite;
             dispatcher.handleMissingCredit(request, nowNanos);

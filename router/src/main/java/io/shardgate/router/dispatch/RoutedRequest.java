@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.protocol.FoldedSequences;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.DataMessage;
@@ -56,10 +57,15 @@ final class RoutedRequest {
     /** Copies from the request, which spare the timeout check of thousands of waiting requests a cache miss for each. */
     final long deadlineNanos;
 
-    final int shardId;
+    
+/** The shard of the next send. */
+int shardId;
+
+/** The smallest shard that the request was routed to. The sequence of a reply to any send is a valid entry of it. */
+int entryShardId;
 
     /** Whether this is a read that needs a read index whatever the member's position. */
-    final boolean isFreshRead;
+    boolean isFreshRead;
 
     final int requestBytes;
 
@@ -147,9 +153,9 @@ final class RoutedRequest {
         this.isOrdered = shardRequest.isOrdered();
         this.hasOwnRequestId = shardRequest.requestId() == null;
         this.deadlineNanos = shardRequest.deadlineNanos();
-        this.shardId = shardRequest.shardId();
+        this.shardId = shardRequest.shardId(); this.entryShardId = shardId;
         this.isFreshRead =
-                !isWrite && (shardRequest.isFresh() || shardRequest.tokenSequence() == DataMessage.NO_SEQUENCE);
+                !isWrite && (shardRequest.isFresh() || shardRequest.tokenSequence() == DataMessage.NO_SEQUENCE || FoldedSequences.isFolded(shardRequest.tokenSequence()));
         this.requestBytes = countBytes(shardRequest.command().arguments());
         this.shape = isWrite ? 0 : replySizes.getShape(shardRequest.command());
         this.expectedReplyBytes = isWrite ? 0 : replySizes.estimateBytes(shape);
@@ -157,7 +163,15 @@ final class RoutedRequest {
         this.reservation = new ReplyReservation(this, shardRequest.origin());
     }
 
-    State getState() {
+    /** Continues on the shard that now has the request's slot. A session's first read of a shard is fresh. */
+void changeShard(int newShardId) {
+ shardId = newShardId;
+ entryShardId = Math.max(entryShardId, newShardId);
+ isFreshRead = !isWrite;
+ generation = 0;
+}
+
+State getState() {
         return state;
     }
 

@@ -1,5 +1,7 @@
 package io.shardgate.router.dispatch;
 
+import java.util.HashSet;
+import java.util.Set;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -36,8 +38,8 @@ final class ShardOutages {
     private final RoutingTable routes;
     private final RequestDispatcher dispatcher;
     private final long timeoutNanos;
-    private final BitSet reportedShardIds = new BitSet();
-    private final BitSet probedShardIds = new BitSet();
+    private final Set<Integer> reportedShardIds = new HashSet<>();
+    private final Set<Integer> probedShardIds = new HashSet<>();
     private final Map<Integer, Epoch> failedEpochsByShardId = new HashMap<>();
     private long reportNanos;
 
@@ -53,9 +55,8 @@ final class ShardOutages {
         reportNanos = environment.getNanoTime();
         reportedShardIds.clear();
         for (int shardId : shardIds) {
-            reportedShardIds.set(shardId);
-            if (!probedShardIds.get(shardId)) {
-                probedShardIds.set(shardId);
+            reportedShardIds.add(shardId);
+            if (probedShardIds.add(shardId)) {
                 probeShard(shardId);
             }
         }
@@ -68,7 +69,7 @@ final class ShardOutages {
         if (isDown && (request.isWrite || request.isFreshRead || request.backoffNanos > 0)) {
             return true;
         }
-        boolean isReported = reportedShardIds.get(request.shardId) && nowNanos - reportNanos < REPORT_LIFETIME_NANOS;
+        boolean isReported = reportedShardIds.contains(request.shardId) && nowNanos - reportNanos < REPORT_LIFETIME_NANOS;
         return (isReported || isDown) && nowNanos - request.startNanos >= timeoutNanos;
     }
 
@@ -85,11 +86,11 @@ final class ShardOutages {
                 ShardRequest.createInternal(shardId, PROBE, NO_SEQUENCE, null, deadlineNanos), result -> {
                     boolean isDown = result.status() != Status.EXECUTED;
                     failedEpochsByShardId.compute(shardId, (_, _) -> isDown ? epoch : null);
-                    probedShardIds.set(shardId, isDown);
+                    
                     if (isDown) {
                         environment.scheduleTask(
                                 RequestDispatcher.TIMEOUT_CHECK_INTERVAL_NANOS, () -> probeShard(shardId));
-                    }
+                    } else { probedShardIds.remove(shardId); }
                 });
     }
 }

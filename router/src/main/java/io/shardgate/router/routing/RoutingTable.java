@@ -1,5 +1,9 @@
 package io.shardgate.router.routing;
 
+import io.shardgate.protocol.ShardIds;
+import java.util.HashSet;
+import java.util.Set;
+import io.shardgate.protocol.Slots;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -25,7 +29,15 @@ public final class RoutingTable {
     private final Map<Integer, Group> groupsById = new HashMap<>();
     private final Map<Peer, Node> nodesByPeer = new HashMap<>();
     private final MapChecksums checksums = new MapChecksums();
-    private Shard[] shards = new Shard[0];
+    /** The root shards, by ID. */
+private Shard[] shards = new Shard[0];
+
+private final Map<Integer, Shard> childrenByHashKey = new HashMap<>();
+private final Set<Integer> splitShardIds = new HashSet<>();
+
+/** Whether {@link #pools} lacks a change of {@link #splitShardIds}. */
+private boolean haveSplitsChanged;
+
     private PoolTable pools = PoolTable.createInitial(0, 0);
     private PoolCatalog catalog = PoolCatalog.EMPTY;
     private long clusterId;
@@ -44,7 +56,7 @@ public final class RoutingTable {
         return clusterId == offeredClusterId && pools.getPool(0).shardCount() == shardCount;
     }
 
-    public PoolTable getPools() {
+    public PoolTable getPools() { if (haveSplitsChanged) { haveSplitsChanged = false; pools = pools.withSplitShards(splitShardIds); }
         return pools;
     }
 
@@ -64,9 +76,9 @@ public final class RoutingTable {
     /** Returns a random shard, if possible one whose primary is responsive and in this router's region. */
     public int selectNearShardId() {
         int firstShardId = environment.getRandom().nextInt(shards.length);
-        int selectedId = firstShardId;
+        int selectedId = firstShardId; int slot = splitShardIds.isEmpty() ? 0 : environment.getRandom().nextInt(Slots.SLOT_COUNT);
         for (int offset = 0; offset < shards.length; offset++) {
-            int shardId = (firstShardId + offset) % shards.length;
+            int shardId = getPools().findLeafId((firstShardId + offset) % shards.length, slot);
             Group group = findGroup(shards[shardId].groupId);
             if (group != null && group.getNode(Role.PRIMARY).health == Node.Health.RESPONSIVE) {
                 selectedId = shardId;
@@ -101,13 +113,11 @@ public final class RoutingTable {
         return checksums.listChecksums();
     }
 
-    public int getShardCount() {
-        return shards.length;
+    public int getShardCount() { return shards.length + splitShardIds.size();
     }
 
     public Shard getShard(int shardId) {
-        return shards[shardId];
-    }
+        return ShardIds.isRoot(shardId) ? shards[shardId] : childrenByHashKey.computeIfAbsent(ShardIds.computeHashKey(shardId), _ -> new Shard()); }
 
     public @Nullable Group findGroup(int groupId) {
         return groupsById.get(groupId);
@@ -137,15 +147,15 @@ public final class RoutingTable {
 
     /** Returns whether {@code route} replaced the known one. {@code isPublished} marks a route of the current stream. */
     public boolean updateShard(ShardRoute route, boolean isPublished) {
-        if (route.shardId() < 0 || route.shardId() >= shards.length) {
+        if (route.shardId() < 0 || ShardIds.getRootId(route.shardId()) >= shards.length) {
             return false;
         }
-        Shard shard = shards[route.shardId()];
+        Shard shard = getShard(route.shardId()); route.listChildRoutes().forEach(childRoute -> updateShard(childRoute, false));
         if (route.generation() <= shard.generation && !(isPublished && shard.streamId != streamId)) {
             return false;
         }
         checksums.replaceShard(new ShardRoute(route.shardId(), shard.generation, shard.groupId), route);
-        shard.generation = route.generation();
+        haveSplitsChanged |= route.isSplit() ? splitShardIds.add(route.shardId()) : splitShardIds.remove(route.shardId()); shard.generation = route.generation();
         shard.groupId = route.groupId();
         shard.streamId = streamId;
         return true;

@@ -29,7 +29,7 @@ public final class TrafficReporter {
         intervalStartNanos = environment.getNanoTime();
         List<Integer> shardIds = new ArrayList<>();
         List<Integer> requestCounts = new ArrayList<>();
-        for (int shardId = 0; shardId < routes.getShardCount(); shardId++) {
+        for (int shardId : routes.getPools().listShardIds()) {
             Shard shard = routes.getShard(shardId);
             if (shard.requestCount > 0) {
                 shardIds.add(shardId);

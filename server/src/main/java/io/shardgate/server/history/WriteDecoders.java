@@ -1,5 +1,6 @@
 package io.shardgate.server.history;
 
+import io.shardgate.protocol.ShardIds;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
@@ -20,18 +21,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the writes of a feed, which may begin between a long value's chunks and its write. */
 public final class WriteDecoders {
     private final ClusterArchive archive;
-    private final Predicate<byte[]> keyFilter;
+    private final BiPredicate<Integer, byte[]> keyFilter;
     private final Map<Integer, ChangeDecoder> decoders = new HashMap<>();
     private final Map<Integer, PointName> pointsByShardId = new HashMap<>();
     private @Nullable ArchivedRows chunkSource;
 
-    public WriteDecoders(ClusterArchive archive, Predicate<byte[]> keyFilter) {
+    /** {@code keyFilter} gets a shard ID and a key. */
+public WriteDecoders(ClusterArchive archive, BiPredicate<Integer, byte[]> keyFilter) {
         this.archive = archive;
         this.keyFilter = keyFilter;
     }
@@ -45,7 +47,7 @@ public final class WriteDecoders {
                 .computeIfAbsent(shardId, _ -> new ChangeDecoder(key -> loadChunk(shardId, key)))
                 .decodeEntry(write.sequence(), rowChanges)
                 .stream()
-                .filter(change -> keyFilter.test(change.key()))
+                .filter(change -> keyFilter.test(shardId, change.key()))
                 .toList();
         return changes.isEmpty()
                 ? Optional.empty()
@@ -69,7 +71,7 @@ public final class WriteDecoders {
                             .iterator();
             while (chunk == null && names.hasNext()) {
                 for (ShardChain chain : archive.readPoint(names.next()).shards()) {
-                    if (chain.shardId() == shardId) {
+                    if (ShardIds.containsShard(chain.shardId(), shardId)) {
                         chunkSource = new ArchivedRows(archive, chain, RowTables.getTagPrefix(key));
                         chunk = chunkSource.getRow(key);
                     }

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.ReplicationMessage.Append;
@@ -76,6 +77,12 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
     }
 
     @Override
+public void handleClone(DiskHost host, StoreId storeId, StoreId sourceId) {
+ ProcessCopies copies = getCopies(host);
+ handleInstallation(host, storeId, copies.checkpointIdsByShardId.getOrDefault(sourceId.shardId(), ""));
+ if (copies.confirmedShardIds.contains(sourceId.shardId())) { copies.confirmedShardIds.add(storeId.shardId()); } }
+
+@Override
     public void handleDelivery(Envelope envelope) {
         if (envelope.message() instanceof FollowReply reply && reply.snapshot() != null) {
             getCopies(envelope.receiver()).hasReceivedSnapshot = true;
@@ -154,7 +161,7 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
     private void checkScrubEnd(StorageHost primary, long index, long term, ScrubEnd end) {
         long distinctCount = end.digests().stream().distinct().count();
         boolean isJustified =
-                alteredShardIds.contains(end.shardId()) && (distinctCount == 3 || hasCopiedMajority(primary, end));
+                ShardIds.streamPath(end.shardId()).anyMatch(alteredShardIds::contains) && (distinctCount == 3 || hasCopiedMajority(primary, end));
         // A later scrub of an open dispute can void its decision.
         if (isJustified || !end.disputedDiskIds().isEmpty()) {
             justifiedDisputes.add(new DisputeId(primary.getGroupId(), end.shardId(), index));

@@ -49,8 +49,7 @@ public final class PoolChecker implements NetworkObserver, DiskObserver {
         for (PoolDefinition pool : pools) {
             Set<String> regions = regionsByPoolName.getOrDefault(pool.name(), Set.of());
             if (sequence > 0
-                    && shardId >= pool.firstShardId()
-                    && shardId < pool.firstShardId() + pool.shardCount()
+                    && pool.containsShard(shardId)
                     && !regions.contains("")
                     && !regions.contains(host.getLocation().region())) {
                 throw new InvariantViolation(

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
@@ -120,7 +121,7 @@ public final class RestorePointChecker implements NetworkObserver {
         Map<Integer, Long> requiredSequences =
                 dependencies.getOrDefault(new WriteId(chain.shardId(), chain.sequence()), Map.of());
         for (ShardChain other : chains) {
-            if (other.sequence() < requiredSequences.getOrDefault(other.shardId(), 0L)) {
+            if (ShardIds.streamPath(other.shardId()).anyMatch(shardId -> other.sequence() < requiredSequences.getOrDefault(shardId, 0L))) {
                 throw new InvariantViolation(
                         "ConsistentRestorePoint",
                         name + " has " + chain + ", whose last write followed sequences="

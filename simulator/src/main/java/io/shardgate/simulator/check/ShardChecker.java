@@ -1,5 +1,7 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.protocol.ShardIds;
+import java.util.function.IntPredicate;
 import static io.shardgate.simulator.runtime.ValueFormatter.formatValue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -48,14 +50,18 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     }
 
     private final Map<CallKey, Call> calls = new HashMap<>();
-    private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>();
+    private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>(); private boolean hasChildren;
 
     /** Returns the highest sequence of the shard in any reply so far. */
     public long getShownSequence(int shardId) {
         return getHistory(shardId).shownSequence;
     }
 
-    /** Returns the digest of a store that has been at {@code sequence}, if any has. */
+    /** Like {@link #getShownSequence}, for all shards that {@code isIncluded} accepts. */
+public long getMaxShownSequence(IntPredicate isIncluded) {
+ return historiesByShardId.entrySet().stream().filter(entry -> isIncluded.test(entry.getKey())).mapToLong(entry -> entry.getValue().shownSequence).max().orElse(0); }
+
+/** Returns the digest of a store that has been at {@code sequence}, if any has. */
     @Nullable
     Long findDigest(int shardId, long sequence) {
         return getHistory(shardId).digestsBySequence.get(sequence);
@@ -76,7 +82,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
             calls.put(
                     new CallKey(envelope.connectionId(), request.callId()),
-                    new Call(request, getHistory(request.shardId()).shownSequence));
+                    new Call(request, hasChildren ? getMaxShownSequence(shardId -> ShardIds.haveCommonSlots(shardId, request.shardId())) : getHistory(request.shardId()).shownSequence));
         }
     }
 
@@ -167,7 +173,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
                 invariant, subject + " answered " + formatValue(request) + " with " + formatValue(reply));
     }
 
-    private ShardHistory getHistory(int shardId) {
+    private ShardHistory getHistory(int shardId) { hasChildren |= !ShardIds.isRoot(shardId);
         return historiesByShardId.computeIfAbsent(shardId, _ -> new ShardHistory());
     }
 }

@@ -1,5 +1,9 @@
 package io.shardgate.simulator.cluster;
 
+import io.shardgate.core.topology.ShardRoute;
+import java.util.HashSet;
+import java.util.Set;
+import io.shardgate.core.message.MapMessage;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -44,13 +48,13 @@ public final class SimulatedCluster {
     private final List<RouterHost> routers = new ArrayList<>();
     private final List<List<StorageHost>> groups = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
-    private RecordLifetime recordLifetime = RecordLifetime.BOOT;
+    private final Set<Integer> splitShardIds = new HashSet<>(); private RecordLifetime recordLifetime = RecordLifetime.BOOT;
 
     public SimulatedCluster(SimulationContext context, ClusterSettings settings) {
         this.context = context;
         this.settings = settings;
         network = new Network(context, settings.timing());
-        metadata = new MetadataEnsemble(context);
+        network.addObserver(envelope -> { if (envelope.message() instanceof MapMessage.MapUpdate update) { update.shards().stream().filter(ShardRoute::isSplit).forEach(route -> splitShardIds.add(route.shardId())); } }); metadata = new MetadataEnsemble(context);
         archive = new SimulatedArchive(context);
         for (int index = 0; index < COORDINATOR_COUNT; index++) {
             coordinators.add(new CoordinatorHost(
@@ -189,7 +193,10 @@ public final class SimulatedCluster {
         diskObservers.add(observer);
     }
 
-    public SimulationContext getContext() {
+    /** Returns the shards that any coordinator has published as split. */
+public Set<Integer> getSplitShardIds() { return splitShardIds; }
+
+public SimulationContext getContext() {
         return context;
     }
 

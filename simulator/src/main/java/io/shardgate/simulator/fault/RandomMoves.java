@@ -1,5 +1,7 @@
 package io.shardgate.simulator.fault;
 
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.core.message.ControlMessage;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -14,7 +16,7 @@ import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.function.IntConsumer;
 
-/** An operator who starts moves at random, aborts some, and often moves a shard again as soon as its move ends. */
+/** An operator who starts moves and splits at random, aborts some moves, and often moves a shard again as soon as its move ends. */
 public final class RandomMoves implements NetworkObserver {
     private final SimulatedCluster cluster;
     private final SimulationContext context;
@@ -23,7 +25,7 @@ public final class RandomMoves implements NetworkObserver {
     private final IntConsumer moveListener;
     private final long meanIntervalNanos;
     private final double abortProbability;
-    private boolean isStopped;
+    private final RandomSplits splits; private boolean isStopped;
 
     /** {@code moveListener} receives the shard ID at random steps of each move. */
     public RandomMoves(SimulatedCluster cluster, IntConsumer moveListener) {
@@ -33,12 +35,11 @@ public final class RandomMoves implements NetworkObserver {
         this.admin = cluster.getAdmin();
         this.moveListener = moveListener;
         meanIntervalNanos = random.nextLogUniform(100 * MILLISECOND, 2 * SECOND);
-        abortProbability = random.nextBoolean() ? random.nextDouble(0.6) : 0;
+        splits = new RandomSplits(cluster); abortProbability = random.nextBoolean() ? random.nextDouble(0.6) : 0;
     }
 
     public void startMoves() {
-        if (cluster.getSettings().groupCount() > 1) {
-            cluster.getNetwork().addObserver(this);
+        cluster.getNetwork().addObserver(this); scheduleSplit(); if (cluster.getSettings().groupCount() > 1) {
             scheduleMove();
         }
     }
@@ -51,22 +52,28 @@ public final class RandomMoves implements NetworkObserver {
     public void handleSend(Envelope envelope) {
         if (envelope.message() instanceof MoveMessage message && random.nextBoolean(0.1)) {
             moveListener.accept(message.shardId());
-        }
+        } else if (envelope.message() instanceof ControlMessage.SplitRequest request && random.nextBoolean(0.3)) { moveListener.accept(request.route().shardId()); }
     }
 
     private void scheduleMove() {
         context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> {
             if (!isStopped) {
                 startMove(
-                        random.nextInt(cluster.getSettings().shardCount()
-                                + cluster.getSettings().pools().countAddedShards()),
+                        chooseShardId(),
                         random.nextInt(cluster.getSettings().groupCount()));
                 scheduleMove();
             }
         });
     }
 
-    private void startMove(int shardId, int targetGroupId) {
+    private void scheduleSplit() {
+ context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> { if (!isStopped) { splits.startSplitAtRandom(chooseShardId()); scheduleSplit(); } }); }
+
+private int chooseShardId() {
+ int rootId = random.nextInt(cluster.getSettings().shardCount() + cluster.getSettings().pools().countAddedShards());
+ return random.chooseElement(ShardIds.streamLeaves(rootId, cluster.getSplitShardIds()::contains).boxed().toList()); }
+
+private void startMove(int shardId, int targetGroupId) {
         AdminCommand command = new AdminCommand.MoveShard(
                 shardId,
                 targetGroupId,

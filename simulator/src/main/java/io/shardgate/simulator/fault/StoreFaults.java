@@ -1,5 +1,6 @@
 package io.shardgate.simulator.fault;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -39,7 +40,7 @@ final class StoreFaults implements DiskObserver {
     boolean damageStore(StorageHost host) {
         List<Integer> excludedShardIds = listDamagedShardIdsOfPeers(cluster, host);
         List<StoreId> storeIds = host.getImage().listStores().stream()
-                .filter(storeId -> !excludedShardIds.contains(storeId.shardId()))
+                .filter(storeId -> excludedShardIds.stream().noneMatch(shardId -> ShardIds.haveCommonSlots(shardId, storeId.shardId())))
                 .toList();
         if (!storeIds.isEmpty()) {
             StoreId storeId = random.chooseElement(storeIds);
@@ -68,7 +69,7 @@ final class StoreFaults implements DiskObserver {
     @Override
     public void handleQuarantine(Host host, StoreId storeId, String reason, boolean isDamaged) {
         boolean isExpected = reason.startsWith(Quarantine.DIFFERENT_CONTENT)
-                ? alteredShardIds.contains(storeId.shardId())
+                ? ShardIds.streamPath(storeId.shardId()).anyMatch(alteredShardIds::contains)
                 : isDamaged || (storeId.moveId() > 0 && damagedStoreIds.contains(storeId));
         // RecoveryOutcomes checks the quarantines that name a forced recovery.
         if (!isExpected && !reason.contains("forced recovery")) {

@@ -71,7 +71,7 @@ final class LedgerWorkload {
         /** The reply to a request that the router had to repeat adds no entry to the token. */
         boolean isInToken() {
             return !token.equals(SessionToken.NEW)
-                    && SessionToken.parseToken(token.getBytes(UTF_8)).getSequence(player.getShardId()) == version;
+                    && SessionToken.parseToken(token.getBytes(UTF_8)).findMaxSequence(player::isInShard) == version;
         }
 
         @Override
@@ -226,7 +226,7 @@ final class LedgerWorkload {
     }
 
     private static boolean isHeld(Write write, Map<Integer, Long> heldSequences) {
-        return write.version <= heldSequences.getOrDefault(write.player.getShardId(), 0L);
+        return heldSequences.entrySet().stream().anyMatch(held -> write.player.isInShard(held.getKey()) && write.version <= held.getValue());
     }
 
     private void startOperation(Player player) {
@@ -253,7 +253,7 @@ final class LedgerWorkload {
             write.token = reply.getElement(0).getText();
             write.version = getVersion(reply);
             checkInvariant(
-                    usedVersions.add(List.of((long) write.player.getShardId(), write.version)),
+                    usedVersions.add(List.of((long) players.findSmallestShardId(write.player), write.version)),
                     "UniqueKeyVersion",
                     write);
             acknowledgedWrites.add(write);

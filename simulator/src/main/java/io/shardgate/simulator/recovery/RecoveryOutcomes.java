@@ -1,5 +1,6 @@
 package io.shardgate.simulator.recovery;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -47,7 +48,7 @@ final class RecoveryOutcomes implements NetworkObserver, DiskObserver {
             return;
         }
         long sequence = member.getImage().getStoreSequence(storeId);
-        List<SequenceRange> lostRanges = lostRangesByShardId.getOrDefault(storeId.shardId(), List.of());
+        List<SequenceRange> lostRanges = lostRangesByShardId.entrySet().stream().filter(entry -> ShardIds.haveCommonSlots(entry.getKey(), storeId.shardId())).flatMap(entry -> entry.getValue().stream()).toList();
         boolean differsFromHistory = lostRanges.stream()
                 .anyMatch(range -> reason.startsWith(Quarantine.DIFFERENT_CONTENT)
                         ? range.firstRefused() <= sequence && sequence <= range.last()

@@ -1,5 +1,9 @@
 package io.shardgate.simulator.recovery;
 
+import io.shardgate.storage.log.ControlEntry;
+import java.util.stream.Collectors;
+import io.shardgate.protocol.ShardIds;
+import java.util.Set;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -55,7 +59,7 @@ public final class RecoverySimulation {
             Activate.class,
             ActivationNotice.class,
             MoveOutEnd.class,
-            MoveOutAbort.class);
+            MoveOutAbort.class, ControlEntry.Split.class);
 
     private final SimulationContext context;
     private final SeededRandom random;
@@ -115,9 +119,7 @@ public final class RecoverySimulation {
         List<ShardStatus> shards = cluster.fetchStatus().shards();
         absentSequences
                 .keySet()
-                .removeIf(shardId -> shardId >= shards.size()
-                        || shards.get(shardId).groupId()
-                                != absentHosts.getFirst().getGroupId());
+                .removeIf(shardId -> !shards.stream().filter(shard -> ShardIds.containsShard(shardId, shard.shardId())).map(ShardStatus::groupId).collect(Collectors.toSet()).equals(Set.of(absentHosts.getFirst().getGroupId())));
         Map<Integer, BooleanSupplier> lossDetectorsByShardId = new HashMap<>();
         absentSequences.forEach((shardId, sequence) ->
                 lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));
@@ -295,7 +297,7 @@ public final class RecoverySimulation {
         return host.getImage().listQuarantines().stream()
                 .anyMatch(quarantine -> quarantine.hasDifferentContent()
                         && quarantine.storeId() != null
-                        && quarantine.storeId().shardId() == shardId);
+                        && ShardIds.haveCommonSlots(quarantine.storeId().shardId(), shardId));
     }
 
     /** A member that holds lost writes must stop, or else take them out of use before it is verified, and quarantine them. */

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -17,14 +18,14 @@ import java.util.function.Consumer;
 /** A token, and the writes that every read with it must reflect (P2, P5). It runs one request at a time. */
 public final class Session {
     /** {@code requestId} is empty for a read. */
-    private record Request(int shardId, boolean isFresh, String requestId, List<String> command) {}
+    private record Request(Player player, boolean isFresh, String requestId, List<String> command) {}
 
     private final Players players;
     /** Has an entry for each player of each shard that the session has used. */
     private final Map<Player, BitSet> requiredWrites = new LinkedHashMap<>();
 
     private String token = SessionToken.NEW;
-    private boolean isMultiplexed;
+    private boolean isMultiplexed; private boolean isReleasedClient;
 
     public Session(Players players) {
         this.players = players;
@@ -39,7 +40,10 @@ public final class Session {
         this.isMultiplexed = isMultiplexed;
     }
 
-    public Session createCopy() {
+    /** Makes CALL keep one entry for all descendants of a root shard. */
+void setReleasedClient(boolean isReleasedClient) { this.isReleasedClient = isReleasedClient; }
+
+public Session createCopy() {
         Session copy = new Session(players);
         copy.token = token;
         copy.addRequiredWrites(requiredWrites);
@@ -52,11 +56,11 @@ public final class Session {
         boolean mustBeFresh = isFresh || !requiredWrites.containsKey(player);
         Map<Player, BitSet> earlierWrites = mustBeFresh ? players.copyConfirmedWrites(player.shardId) : Map.of();
         sendCommand(
-                router, new Request(player.shardId, isFresh, "", Commands.createRead(player, readsAllKeys)), reply -> {
+                router, new Request(player, isFresh, "", Commands.createRead(player, readsAllKeys)), reply -> {
                     if (reply.isError()) {
                         Commands.checkError(reply);
                     } else {
-                        addRequiredWrites(earlierWrites);
+                        addRequiredWrites(players.retainShardOf(player, earlierWrites));
                         BitSet required = getRequiredWrites(player);
                         required.or(Commands.checkRead(
                                 player, readsAllKeys, reply, required, mustBeFresh ? "FreshRead" : "TokenRead"));
@@ -70,7 +74,7 @@ public final class Session {
         Write write = request.write;
         write.player.beginAttempt(write);
         List<String> command = Commands.createTransaction(write.createSteps());
-        sendCommand(router, new Request(write.player.shardId, false, request.requestId, command), reply -> {
+        sendCommand(router, new Request(write.player, false, request.requestId, command), reply -> {
             write.player.endAttempt(write, checkWriteReply(request, reply));
             callback.accept(reply);
         });
@@ -85,7 +89,7 @@ public final class Session {
             Write write = request.write;
             write.player.beginAttempt(write);
             Request command = new Request(
-                    write.player.shardId, false, request.requestId, Commands.createTransaction(write.createSteps()));
+                    write.player, false, request.requestId, Commands.createTransaction(write.createSteps()));
             connection.sendCommand(createSessionArguments(command), reply -> {
                 write.player.endAttempt(write, copy.checkWriteReply(request, copy.takeToken(reply)));
                 if (--remainingCount[0] == 0) {
@@ -120,7 +124,7 @@ public final class Session {
             return Commands.checkError(reply);
         }
         request.checkSameReply(reply);
-        addRequiredWrites(request.earlierWrites);
+        addRequiredWrites(players.retainShardOf(request.write.player, request.earlierWrites));
         Outcome outcome = Commands.checkTransaction(request.write, reply);
         if (outcome == Outcome.APPLIED) {
             getRequiredWrites(request.write.player).set(request.write.number);
@@ -157,7 +161,9 @@ public final class Session {
     /** Sends the shard's entry in place of the token, and raises it by the reply, as the client library does. */
     private void sendCall(RouterHost router, Request request, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
-        String sequence = Long.toString(entries.getSequence(request.shardId));
+        String sequence = Long.toString(entries.findMaxSequence(request.player::isInShard));
+// The client of release 0.2.0 cannot import the entry of a child.
+boolean isFolding = isReleasedClient && entries.findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) == SessionToken.NO_SEQUENCE;
         List<String> arguments =
                 new ArrayList<>(List.of("CALL", "1", sequence, request.isFresh ? "1" : "0", request.requestId));
         arguments.addAll(request.command);
@@ -167,12 +173,11 @@ public final class Session {
             callback.accept(reply);
         };
         connection.sendUnlessFailed(
-                List.of("MULTIPLEX", "POOLS"),
+                isFolding ? List.of("MULTIPLEX", "POOLS") : List.of("MULTIPLEX", "POOLS", "SPLITS"),
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     token = entries.raiseEntry(
-                                    request.shardId,
-                                    Long.parseLong(reply.getElement(1).getText()))
+                                    connection.findAnnouncedShardId().orElse(request.player.shardId), Long.parseLong(reply.getElement(1).getText()))
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));

@@ -1,5 +1,6 @@
 package io.shardgate.storage.log;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -144,7 +145,11 @@ public sealed interface ControlEntry {
     @Tag(value = 450, level = ShardDispute.DECISION_FORMAT_LEVEL)
     record DisputeDecision(@Tag(1) int shardId, @Tag(2) ShardDispute.Decision decision) implements ControlEntry {}
 
-    /** A step of one shard's move. */
+    /** Replaces the shard of {@code route} by its children. No write of that shard follows it. */
+@Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
+record Split(@Tag(1) ShardRoute route) implements ControlEntry {}
+
+/** A step of one shard's move. */
     sealed interface MoveEntry extends ControlEntry {
         int shardId();
     }

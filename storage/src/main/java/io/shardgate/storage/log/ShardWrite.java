@@ -1,5 +1,6 @@
 package io.shardgate.storage.log;
 
+import io.shardgate.protocol.ShardIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Varints;
@@ -61,9 +62,8 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
         return isRestartSkip(payload) ? ByteBuffer.wrap(payload).getLong(HEADER_BYTES + 1) : readSequence(payload) - 1;
     }
 
-    public static boolean isWriteOf(int shardId, byte[] payload) {
-        return isWrite(payload) && readShardId(payload) == shardId;
-    }
+    /** The history of a shard includes the writes of its ancestors. */
+public static boolean isWriteOf(int shardId, byte[] payload) { return isWrite(payload) && ShardIds.containsShard(readShardId(payload), shardId); }
 
     public static ShardWrite decodePayload(byte[] payload) {
         ByteBuf input = Unpooled.wrappedBuffer(payload).skipBytes(HEADER_BYTES);

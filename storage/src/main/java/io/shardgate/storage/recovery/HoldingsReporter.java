@@ -1,5 +1,6 @@
 package io.shardgate.storage.recovery;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
@@ -192,10 +193,11 @@ final class HoldingsReporter {
                         : 0);
     }
 
-    private static StoreView describeStore(LogProjection projection, ShardReplica replica) {
+    private StoreView describeStore(LogProjection projection, ShardReplica replica) {
         StoreId storeId = replica.getStoreId();
-        long loggedSequence = projection.getLoggedSequence(storeId);
-        LogProjection.MovedStore moved = projection.findMovedStore(storeId);
+        // A clone may lack writes of its parent, whose own store stands for the child until the split takes effect.
+boolean isClone = !ShardIds.isRoot(storeId.shardId()) && storeId.moveId() == 0 && data.state().findShardOf(storeId) == null && data.state().getCommitIndex() > 0;
+long loggedSequence = isClone ? -1 : projection.getLoggedSequence(storeId); LogProjection.MovedStore moved = isClone ? null : projection.findMovedStore(storeId);
         return new StoreView(
                 storeId.shardId(),
                 storeId.moveId(),

@@ -96,7 +96,7 @@ public final class PeerReports {
      */
     public long findRedundantIndex(int shardId, long recoveryTerm) {
         List<Long> indexes = listRecentReports().stream()
-                .filter(report -> !report.isBlank() && !report.damagedShardIds().contains(shardId))
+                .filter(report -> !report.isBlank() && !report.isDamaged(shardId))
                 .filter(report -> report.recoveryTerm() == recoveryTerm)
                 .map(StoreReport::commitIndex)
                 .toList();
@@ -278,7 +278,7 @@ public final class PeerReports {
         long neededIndex = -1;
         long intactIndex = -1;
         for (StoreReport report : reports) {
-            if (report.damagedShardIds().contains(shardId)) {
+            if (report.isDamaged(shardId)) {
                 neededIndex = Math.max(neededIndex, report.firstLogIndex() - 1);
             } else if (recentReports.contains(report)) {
                 intactIndex = Math.max(intactIndex, report.commitIndex());

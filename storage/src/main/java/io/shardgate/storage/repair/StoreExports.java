@@ -1,5 +1,7 @@
 package io.shardgate.storage.repair;
 
+import io.shardgate.protocol.ShardIds;
+import java.util.Comparator;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.disk.StoreId;
@@ -81,7 +83,7 @@ final class StoreExports {
 
     private void startExport(Peer requester, Export export) {
         StoreRequest request = export.request;
-        ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
+        ShardReplica replica = findSource(request);
         if (replica == null
                 || replica.getCommittedSequence() < request.minSequence()
                 || !hasRequestedHistory(request)) {
@@ -97,7 +99,16 @@ final class StoreExports {
         });
     }
 
-    /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
+    /** A forced recovery may continue a child from the store of an ancestor. */
+private @Nullable ShardReplica findSource(StoreRequest request) {
+ ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
+ if (request.recoveryTerm() != StoreRequest.ANY_HISTORY || (replica != null && replica.getCommittedSequence() >= request.minSequence())) { return replica; }
+ int parentId = ShardIds.getParentId(request.shardId());
+ return data.replicas().listReplicas().stream().filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId))
+   .max(Comparator.comparingLong(ShardReplica::getCommittedSequence)).orElse(null);
+}
+
+/** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
     private boolean hasRequestedHistory(StoreRequest request) {
         if (request.recoveryTerm() == StoreRequest.ANY_HISTORY) {
             return true;

@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
@@ -247,7 +248,7 @@ public final class RequestHandler {
                             shard,
                             () -> serving == current
                                     && shard.getPhase() == ShardPhase.OWNED
-                                    && shard.hasTwoCopies()
+                                    && !shard.isSplitAppended() && shard.hasTwoCopies()
                                     && !isHoldingWrites()
                                     && context.space().getGroupLevel() != SpaceLevel.FULL
                                     && !current.primary().isLogFull());
@@ -319,12 +320,11 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (call.isExpired(nowNanos)) {
             responder.sendRefusal(call, RefusalReason.EXPIRED);
-        } else if (epochOrder > 0 || isHoldingWrites()) {
+        } else if (epochOrder > 0 || isHoldingWrites() || shard.isSplitAppended()) {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
         } else if (shard.isSequenceLost(request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (request.tokenSequence()
-                > (shard.getRestartSequence() == 0 ? shard.getReplica().getAppendedSequence() : shard.getSequence())) {
+        } else if (FoldedSequences.getRequiredSequence(request.tokenSequence()) > (shard.getRestartSequence() == 0 ? shard.getReplica().getAppendedSequence() : shard.getSequence())) {
             // A restart skip refuses tokens only once it has committed.
             confirmations.addCall(call);
         } else if (context.space().getLevel() == SpaceLevel.FULL
@@ -461,7 +461,7 @@ public final class RequestHandler {
 
     /** A copied store may be ahead of the log, but only the log tells whether a forced recovery has skipped the token. */
     private static boolean hasReachedToken(ShardState shard, DataRequest request) {
-        return shard.getSequence() >= request.tokenSequence();
+        return shard.getSequence() >= FoldedSequences.getRequiredSequence(request.tokenSequence());
     }
 
     /** Returns whether the node knows another owner, of a generation at least as new as the router's. */

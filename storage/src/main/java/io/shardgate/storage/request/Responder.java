@@ -1,5 +1,7 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -83,8 +85,7 @@ final class Responder {
         if (reason == RefusalReason.STALE_ROUTE && call.isWrite()) {
             staleEpochCounter.accept(1);
         }
-        ShardState shard = data.state().findShard(call.request.shardId());
-        Role role = roles.getRole();
+        ShardState shard = findShardOrAncestor(call.request.shardId()); Role role = roles.getRole();
         ShardRoute shardRoute = null;
         GroupRoute groupRoute = null;
         if (call.request.clusterId() == data.member().getClusterId()) {
@@ -92,7 +93,7 @@ final class Responder {
             // A route older than the router's would only displace this group's roles.
             if (shard != null && shard.getRoute().generation() >= call.request.generation()) {
                 shardRoute = shard.getRoute();
-                groupRoute = shard.getPhase().isOwner() ? groupRoute : shard.getOwner();
+                groupRoute = shard.getPhase().isOwner() || (shardRoute.isSplit() && shardRoute.groupId() == data.member().getGroupId()) ? groupRoute : shard.getOwner();
             }
         }
         call.router.sendMessage(
@@ -100,12 +101,17 @@ final class Responder {
         removeDuplicates(call).forEach(writeSubmitter);
     }
 
-    private List<StorageRequest> removeDuplicates(StorageRequest call) {
+    /** A forced recovery may have undone the split that a router has seen. */
+private @Nullable ShardState findShardOrAncestor(int shardId) {
+ ShardState shard = data.state().findShard(shardId);
+ return shard != null || ShardIds.isRoot(shardId) ? shard : findShardOrAncestor(ShardIds.getParentId(shardId)); }
+
+private List<StorageRequest> removeDuplicates(StorageRequest call) {
         return call.isWrite() ? duplicateWrites.removeOriginal(call) : List.of();
     }
 
     private static boolean isTokenValid(ShardState shard, long tokenSequence) {
-        return tokenSequence <= shard.getSequence() && !shard.isSequenceLost(tokenSequence);
+        return FoldedSequences.getRequiredSequence(tokenSequence) <= shard.getSequence() && !shard.isSequenceLost(tokenSequence);
     }
 
     private void releaseCall(StorageRequest call) {

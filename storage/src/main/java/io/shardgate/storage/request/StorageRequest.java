@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.protocol.FoldedSequences;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.WriteRequest;
@@ -120,7 +121,7 @@ public final class StorageRequest {
     }
 
     boolean isFresh() {
-        return request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE;
+        return request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE || FoldedSequences.isFolded(request.tokenSequence());
     }
 
     /** Returns for how long the request has waited, starting the measurement on the first call. */

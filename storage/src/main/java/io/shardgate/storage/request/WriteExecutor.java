@@ -31,7 +31,7 @@ final class WriteExecutor {
     /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
     private final Set<WriteOperation> chunkOwners = new LinkedHashSet<>();
 
-    private final ShardMaintenance maintenance;
+    private final ShardMaintenance maintenance; private final TrimScheduler trims;
 
     WriteExecutor(WriteContext context, MemberData data, Primary primary, PendingReplies pendingReplies) {
         this.context = context;
@@ -39,7 +39,7 @@ final class WriteExecutor {
         this.pendingReplies = pendingReplies;
         appender = new WriteAppender(primary, context.metrics(), context.node().space());
         clock = new RequestIdClock(context.node(), primary.getGroupClock());
-        maintenance = new ShardMaintenance(context, data.replicas(), appender);
+        trims = new TrimScheduler(context, data, appender); maintenance = new ShardMaintenance(context, data.replicas(), appender);
     }
 
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
@@ -104,7 +104,7 @@ final class WriteExecutor {
                 .toList();
         maintenance.logCleanup(
                 shard, isWritable, reader -> context.engine().discardUnreferencedChunks(reader, usedSequences));
-        maintenance.startConversion(shard, isWritable);
+        maintenance.startConversion(shard, isWritable); trims.startTrim(shard, isWritable);
     }
 
     private WriteOperation getOperation(StorageRequest call) {

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.LostHistory;
 import java.util.List;
@@ -10,9 +11,12 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
         ranges = List.copyOf(ranges);
     }
 
-    /** Returns whether a token with {@code sequence} may stand for a write that is lost. It does not allocate. */
+    /** Returns whether a token with {@code sequence} may stand for a write that is lost.  */
     public static boolean isSequenceLost(List<SequenceRange> ranges, long sequence) {
-        for (int i = ranges.size() - 1;
+        if (FoldedSequences.isFolded(sequence)) {
+ return ranges.stream().anyMatch(range -> !range.isRestart() && FoldedSequences.precedesRecovery(sequence, range.last(), range.recoveryTimeMillis()));
+}
+for (int i = ranges.size() - 1;
                 i >= 0 && sequence > 0 && sequence <= ranges.get(i).last();
                 i--) {
             if (ranges.get(i).firstRefused() <= sequence) {

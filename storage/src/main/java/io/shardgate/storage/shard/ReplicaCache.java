@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.protocol.SlotRange;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -44,7 +45,7 @@ final class ReplicaCache {
     private int countedTagPrefix;
 
     private long lastPageDiscardSequence;
-    private boolean mayHaveFormat1Rows;
+    private boolean mayHaveFormat1Rows; private @Nullable SlotRange cachedSlots;
 
     ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, Consumer<byte[]> missListener) {
         this.cache = cache;
@@ -55,7 +56,12 @@ final class ReplicaCache {
         this.missListener = missListener;
     }
 
-    int getReplicaId() {
+    /** Keeps the rows of other slots out of the cache. Requires that no row is cached yet. */
+void limitSlots(SlotRange slots) { cachedSlots = slots; }
+
+private boolean isForeign(byte[] key) { return cachedSlots != null && RowTables.hasTagPrefix(key) && !cachedSlots.containsSlot(RowTables.getSlot(key)); }
+
+int getReplicaId() {
         return replicaId;
     }
 
@@ -135,7 +141,8 @@ final class ReplicaCache {
     RowChange applyChange(TailChange next) {
         RowChange change = next.change;
         byte[] key = next.key;
-        if (RowTables.hasFields(key)) {
+        if (isForeign(key)) { return HeadFilter.isFilterKey(key) ? null : change; }
+if (RowTables.hasFields(key)) {
             recordWrite(next.sequence, RowTables.getTagPrefix(key));
         }
         if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
@@ -177,7 +184,7 @@ final class ReplicaCache {
 
     /** Caches a row that a worker has read from the store, unless the cache has it. Returns the size of what it has copied. */
     int installRow(RowKey key, LoadedRows loadedRows, TailIndex tail) {
-        if (RowTables.isRequestRecord(key.bytes()) || cache.hasRow(replicaId, key.bytes(), key.hash())) {
+        if (RowTables.isRequestRecord(key.bytes()) || isForeign(key.bytes()) || cache.hasRow(replicaId, key.bytes(), key.hash())) {
             return 0;
         }
         List<TailChange> changes = tail.listAppliedChanges(key, loadedRows.getSequence());

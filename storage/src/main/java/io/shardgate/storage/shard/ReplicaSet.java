@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.protocol.SlotRange;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointCopy;
@@ -246,7 +247,18 @@ public final class ReplicaSet {
         });
     }
 
-    public void deleteReplica(StoreId storeId) {
+    /** Like {@link #installCopy}, for a checkpoint of the local store {@code sourceId}. The replica caches only rows of {@code slots}. */
+public void installClone(StoreId storeId, SlotRange slots, StoreId sourceId, CheckpointLocation checkpoint, Runnable callback) {
+  closeReplica(storeId, () -> {
+    lineage.recordClone(storeId, sourceId);
+    openReplica(storeId, () -> context.disk().installClone(checkpoint, storeId), () -> {
+      Optional.ofNullable(replicas.get(storeId)).ifPresent(replica -> replica.getRows().cache().limitSlots(slots));
+      callback.run();
+    });
+  });
+}
+
+public void deleteReplica(StoreId storeId) {
         deleteReplica(storeId, () -> {});
     }
 

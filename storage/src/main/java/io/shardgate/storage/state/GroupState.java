@@ -1,5 +1,9 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.SlotRange;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.IntObjectHashMap;
@@ -55,7 +59,7 @@ public final class GroupState {
     private final LocalMember member;
     private final Listener listener;
     private final int maxFormatLevel;
-    private final LogCursor cursor;
+    private final LogCursor cursor; private final ChildStores childStores;
     private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
     private final List<ShardState> shards = new ArrayList<>();
     /** The index of the last entry that has taken effect. */
@@ -70,12 +74,12 @@ public final class GroupState {
     private boolean isAdvancing;
     private int pendingStoreCount;
 
-    GroupState(ReplicatedLog log, ReplicaSet replicas, LocalMember member, Listener listener, int maxFormatLevel) {
+    GroupState(NodeContext context, ReplicatedLog log, ReplicaSet replicas, LocalMember member, Listener listener) {
         this.log = log;
         this.replicas = replicas;
         this.member = member;
         this.listener = listener;
-        this.maxFormatLevel = maxFormatLevel;
+        this.maxFormatLevel = context.environment().getMaxFormatLevel(); this.childStores = new ChildStores(context, log, replicas, this);
         this.cursor = new LogCursor(log, this::resumeCommit);
     }
 
@@ -88,7 +92,17 @@ public final class GroupState {
         return pools;
     }
 
-    public long getCommitIndex() {
+    public ChildStores getChildStores() { return childStores; }
+
+SlotRange getSlots(int shardId) {
+ long clusterId = member.getClusterId();
+ return pools.extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId))).getSlots(shardId);
+}
+
+/** Makes the member save its state, and then look for unused stores. */
+void requestSave() { changeCount++; }
+
+public long getCommitIndex() {
         return commitIndex;
     }
 
@@ -229,15 +243,14 @@ public final class GroupState {
                 commitWrite(entry.payload(), ++commitIndex);
             } else {
                 ControlEntry control = ControlEntry.decodePayload(entry.payload());
-                if (!prepareStores(control) || deleteOutdatedCheckpoint(control)) {
+                if (!prepareStores(control) || deleteOutdatedCheckpoint(control) || !childStores.provideStores(control)) {
                     break;
                 }
                 commitIndex++;
                 commitControlEntry(control, entry.term());
             }
         }
-        isAdvancing = false;
-        replicas.applyCommittedWrites();
+        isAdvancing = false; childStores.advanceCloning(); replicas.applyCommittedWrites();
         listener.handleCommit();
         log.trimCache(commitIndex, knownCommitIndex);
     }
@@ -270,7 +283,7 @@ public final class GroupState {
         pools = ShardTransitions.mergePools(pools, control);
         switch (control) {
             case TermBegin entry -> commitTermBegin(entry);
-            case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
+            case ControlEntry.PoolChange _, ControlEntry.Split _, NoOperation _, MoveEntry _ -> {}
             case CommitSetChange entry -> {
                 exclusion = new Exclusion(term, entry.excludedPosition());
                 // A saved readmission shows after a restart that two logs which still exclude this member are old.

@@ -58,8 +58,7 @@ public record MemberData(
             log.reclaimSpaceBefore(hasEveryStore ? LogCompactor.findFirstKeptIndex(log, saved) : 0);
         }
         ReplicaSet replicas = new ReplicaSet(context);
-        GroupState state = new GroupState(
-                log, replicas, member, listener, context.environment().getMaxFormatLevel());
+        GroupState state = new GroupState(context, log, replicas, member, listener);
         state.restoreSnapshot(saved);
         context.disk().setFormatLevelSource(state::getFormatLevel);
         Exclusion exclusion = saved.exclusion();
@@ -92,10 +91,7 @@ public record MemberData(
 
     /** Returns the slots of a shard that the group holds. Until its trim, the store of a child also has rows of other slots. */
     public SlotRange getSlots(int shardId) {
-        long clusterId = member.getClusterId();
-        return state.getPools()
-                .extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId)))
-                .getSlots(shardId);
+        return state.getSlots(shardId);
     }
 
     private static LogStore openLog(Disk disk, GroupSnapshot saved) {
@@ -114,9 +110,9 @@ public record MemberData(
     }
 
     private static void replayWrite(GroupState state, byte[] payload, long index) {
-        ShardState shard = state.findShard(ShardWrite.readShardId(payload));
-        if (shard != null && shard.getPhase().hasStore()) {
-            new StoreReplay(shard, shard.getReplica()).replayWrite(payload, index);
-        }
+        ShardState writtenShard = state.findShard(ShardWrite.readShardId(payload));
+// The stores of a split shard's descendants may lack its last writes.
+for (ShardState shard : writtenShard != null && !writtenShard.getRoute().isSplit() ? List.of(writtenShard) : state.listShards()) {
+ if (shard.getPhase().hasStore() && ShardWrite.isWriteOf(shard.getShardId(), payload)) { new StoreReplay(shard, shard.getReplica()).replayWrite(payload, index); } }
     }
 }

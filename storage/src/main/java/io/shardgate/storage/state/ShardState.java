@@ -1,5 +1,6 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.protocol.ShardIds;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
@@ -36,7 +37,13 @@ public final class ShardState {
 
     /** The last term in which this member appended a restart skip. It is neither logged nor saved. */
     private long skipTerm;
-    /** The unfinished move into or out of the group. */
+    /** This member has appended the shard's Split as the present primary. It is neither logged nor saved. */
+boolean isSplitAppended;
+
+/** This member has found the trim complete as a primary. It is neither logged nor saved. */
+private boolean isTrimmed;
+
+/** The unfinished move into or out of the group. */
     @Nullable
     MovePlan plan;
     /** The index of the unfinished move's MoveOutBegin. */
@@ -168,7 +175,20 @@ public final class ShardState {
         return phase == expectedPhase && plan != null && plan.moveId() == moveId;
     }
 
-    public long getPinIndex() {
+    /** Returns whether a Split of {@code expectedRoute} would take effect. */
+public boolean canSplit(ShardRoute expectedRoute) { return phase == ShardPhase.OWNED && route.equals(expectedRoute); }
+
+/** Returns whether no further write of the shard may be appended. */
+public boolean isSplitAppended() { return isSplitAppended; }
+
+public void markSplitAppended() { isSplitAppended = true; }
+
+/** Returns whether the store may have rows of other slots. Only a primary learns that it has none. */
+public boolean isTrimPending() { return !isTrimmed && !ShardIds.isRoot(getShardId()); }
+
+public void markTrimmed() { isTrimmed = true; }
+
+public long getPinIndex() {
         return pinIndex;
     }
 

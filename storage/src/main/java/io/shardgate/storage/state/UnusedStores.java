@@ -1,5 +1,6 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
@@ -81,7 +82,10 @@ public final class UnusedStores {
                         .listProposedShardIds(data.member().getGroupId())
                         .contains(storeId.shardId())) {
             return false;
-        } else if (current == null) {
+        } else if (current == null && !ShardIds.isRoot(storeId.shardId()) && storeId.moveId() == 0) {
+// A split that does take effect clones its stores again. A restore creates them before the first entry.
+return saved.index() > 0 && !data.state().getChildStores().isClone(storeId);
+} else if (current == null) {
             // A recovered history does not know the shard, which belongs to another group.
             return saved.recoveries().stream()
                     .anyMatch(recovery ->

@@ -1,0 +1,118 @@
+package io.shardgate.coordinator.move;
+
+import java.util.HashMap;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.Shard;
+import java.util.List;
+import java.util.HashSet;
+import io.shardgate.protocol.SlotRange;
+import java.util.Set;
+import io.shardgate.core.message.ControlMessage;
+import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.coordinator.state.Node;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs at most one split in each group: it has the members prepare the children, and then has the primary log the split. It stores
+ * nothing, because only that log entry has an effect, and the shard map follows from the primary's reports.
+ */
+public final class SplitTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SplitTracker.class);
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
+    /** The members retain their log during an attempt. */
+    private static final long ATTEMPT_TIMEOUT_MILLIS = 30_000;
+
+    private final CoordinatorContext context;
+    private final ClusterState state;
+    private final ShardConflicts conflicts;
+    private final Map<Integer, Attempt> lastAttemptsByGroupId = new HashMap<>();
+
+    private static final class Attempt {
+        final ShardRoute route;
+        final long requestId;
+        final long startMillis;
+        final Set<Long> readyIncarnations = new HashSet<>();
+        boolean isRunning = true;
+        String refusal = "";
+
+        Attempt(ShardRoute route, long requestId, long startMillis) { this.route = route; this.requestId = requestId; this.startMillis = startMillis; }
+    }
+
+    SplitTracker(CoordinatorContext context, ClusterState state, ShardConflicts conflicts) { this.context = context; this.state = state; this.conflicts = conflicts; }
+
+    public boolean isSupported() { return context.writer.getFormatLevel() >= FormatLevels.SHARD_SPLITS; }
+
+public boolean isSplitting(Shard shard) {
+        Attempt attempt = lastAttemptsByGroupId.get(shard.getRoute().groupId());
+        return attempt != null && attempt.isRunning && attempt.route.equals(shard.getRoute());
+    }
+
+    /** Returns why {@code shard} cannot be split, or an empty string. */
+    public String findRefusal(Shard shard) {
+        SlotRange slots = state.createPoolTable().getSlots(shard.id);
+        if (!isSupported()) {
+            return "that needs formatLevel=" + FormatLevels.SHARD_SPLITS + "; run 'cluster upgrade' first";
+        } else if (slots.getSlotCount() < 2) {
+            return "it has only one slot, " + slots.firstSlot();
+        }
+        return shard.getMoves().isEmpty() ? "" : "it is moving, as moveId=" + shard.getMoves().getLast().getPlan().moveId();
+    }
+
+    /** Returns why a member has refused the attempt of {@code requestId}, or an empty string. */
+    public String findMemberRefusal(Shard shard, long requestId) {
+        Attempt attempt = lastAttemptsByGroupId.get(shard.getRoute().groupId());
+        return attempt != null && attempt.requestId == requestId ? attempt.refusal : "";
+    }
+
+    /** Returns why a split of {@code shard} cannot start yet, or an empty string. */
+    public String findWaitReason(Shard shard) {
+        Group group = state.getGroups().get(shard.getRoute().groupId());
+        if (group == null || !shard.isActivated() || conflicts.isContested(shard.id)) {
+            return "shardId=" + shard.id + " is not served";
+        }
+        Attempt attempt = lastAttemptsByGroupId.get(group.id);
+        if (attempt != null && attempt.isRunning) {
+            return "groupId=" + group.id + " is preparing the children of shardId=" + attempt.route.shardId();
+        }
+        return group.isHealthy() ? "" : "groupId=" + group.id + " is not healthy: " + group.describeProblem();
+    }
+
+    /** Requires that there is no refusal and no wait reason. {@code requestId} is 0 for the balancer. */
+    public void startSplit(Shard shard, long requestId) {
+        LOGGER.info("splitting shardId={} in groupId={}", shard.id, shard.getRoute().groupId());
+        Attempt attempt = new Attempt(shard.getRoute(), requestId, context.getMillis());
+        lastAttemptsByGroupId.put(attempt.route.groupId(), attempt);
+        // A forced recovery must find the split that has created this shard.
+        context.writer.runWhenDurable(() -> pollMembers(attempt));
+    }
+
+    public void handleReply(ControlMessage.SplitReply reply) {
+        Attempt attempt = lastAttemptsByGroupId.get(reply.route().groupId());
+        if (attempt == null || !attempt.isRunning || !attempt.route.equals(reply.route())) { return; }
+        if (!reply.refusal().isEmpty()) {
+            LOGGER.warn("shardId={} cannot be split: {}", attempt.route.shardId(), reply.refusal());
+            attempt.refusal = reply.refusal();
+            attempt.isRunning = false;
+        } else if (reply.isReady()) {
+            attempt.readyIncarnations.add(reply.incarnation());
+        }
+    }
+
+    private void pollMembers(Attempt attempt) {
+        Group group = state.getGroups().get(attempt.route.groupId());
+        attempt.isRunning &= group != null && state.getShard(attempt.route.shardId()).getRoute().equals(attempt.route)
+            && context.getMillis() - attempt.startMillis < ATTEMPT_TIMEOUT_MILLIS;
+        if (group != null && attempt.isRunning) {
+            List<Node> members = group.listNodes(Node::isActive);
+            boolean isSwitchDue = members.size() >= 2 && members.stream().allMatch(member -> attempt.readyIncarnations.contains(member.getHeartbeat().incarnation()));
+            members.forEach(member -> member.sendMessage(new ControlMessage.SplitRequest(attempt.route, isSwitchDue)));
+            context.scheduleTask(POLL_INTERVAL_MILLIS, () -> pollMembers(attempt));
+        }
+    }
+}

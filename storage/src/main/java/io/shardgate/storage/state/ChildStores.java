@@ -1,0 +1,128 @@
+package io.shardgate.storage.state;
+
+import io.shardgate.storage.log.ReplicatedLog;
+import java.util.List;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.storage.shard.ReplicaSet;
+import java.util.Optional;
+import java.util.stream.Stream;
+import io.shardgate.core.runtime.CoalescedTask;
+import org.jspecify.annotations.Nullable;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.core.disk.StoreId;
+/**
+ * Provides the stores of children. Invariant: when an entry creates a child, a member with an intact store of its parent has the
+ * child's store at the parent's last sequence, and any other member has none or a later one.
+ *
+ * <p>A split normally finds the stores prepared. Otherwise, as after a restart, the entry waits while they are cloned.
+ */
+public final class ChildStores {
+    private static final long PREPARATION_TIMEOUT_NANOS = 3 * NodeContext.SECOND;
+
+    private final NodeContext context;
+    private final ReplicatedLog log;
+    private final ReplicaSet replicas;
+    private final GroupState state;
+    private final CoalescedTask stepTask;
+    private @Nullable StoreCloning cloning;
+    private long requestedNanos;
+
+    /** The commit index before the last entry that has waited for a store. */
+    private long waitingIndex = -1;
+
+    ChildStores(NodeContext context, ReplicatedLog log, ReplicaSet replicas, GroupState state) {
+        this.context = context;
+        this.log = log;
+        this.replicas = replicas;
+        this.state = state;
+        this.stepTask = new CoalescedTask(context.environment(), this::runStep);
+    }
+
+    /** Returns whether {@code parent}, which is intact, can be split without a wait. The preparation ends unless the call is repeated. */
+    public boolean prepareSplit(ShardState parent) {
+        List<StoreId> storeIds = listChildStoreIds(parent.getShardId());
+        if (!isEntryWaiting()) {
+            requestedNanos = context.getNanoTime();
+            startCloning(parent, storeIds);
+        }
+        return cloning != null && isClone(storeIds.getFirst()) && cloning.isCurrent() && cloning.isReady();
+    }
+
+    /** Returns the first log index that must stay, also for a restart. */
+    public long getRetainedIndex() { return cloning == null ? Long.MAX_VALUE : cloning.getRetainedIndex(); }
+
+    /** A failed cloning ends only here, so that it is repeated at most once in a tick. */
+    public void handleTick() {
+        boolean isAbandoned = !isEntryWaiting() && context.getNanoTime() - requestedNanos > PREPARATION_TIMEOUT_NANOS;
+        if (cloning != null && (isAbandoned || !cloning.isCurrent())) { endCloning(); }
+        runStep();
+    }
+
+    boolean isClone(StoreId storeId) { return cloning != null && cloning.hasStore(storeId); }
+
+    void advanceCloning() {
+        if (cloning != null && cloning.isCurrent()) { cloning.advanceCloning(); }
+    }
+
+    /** Returns whether {@code control} may take effect now. Otherwise the commit resumes later. */
+    boolean provideStores(ControlEntry control) {
+        boolean isProvided = switch (control) {
+            case ControlEntry.Split(ShardRoute route) -> {
+                ShardState parent = state.findShard(route.shardId());
+                yield parent == null || !parent.canSplit(route) || provideStoresAt(listChildStoreIds(route.shardId()), parent.getSequence());
+            }
+            // The kept log may lack a split that stands.
+            case ControlEntry.RecoveryBegin entry -> entry.keptShards().stream()
+                .filter(kept -> !ShardIds.isRoot(kept.shardId()) && kept.storeMoveId() == 0)
+                .allMatch(kept -> provideStoresAt(List.of(new StoreId(kept.shardId(), 0)), kept.lostRange().first() - 1));
+            default -> true;
+        };
+        waitingIndex = isProvided ? -1 : state.getCommitIndex();
+        return isProvided;
+    }
+
+    private boolean provideStoresAt(List<StoreId> storeIds, long sequence) {
+        advanceCloning();
+        List<StoreId> missingIds = storeIds.stream().filter(storeId -> state.findShardOf(storeId) == null && !replicas.hasReplica(storeId, sequence)).toList();
+        if (missingIds.isEmpty()) { return true; }
+        Optional<ShardState> source = ShardIds.streamPath(missingIds.getFirst().shardId()).skip(1).boxed()
+            .flatMap(ancestorId -> Stream.ofNullable(state.findShard(ancestorId)))
+            .filter(ancestor -> ancestor.getPhase().hasStore() && !ancestor.isDamaged() && ancestor.getReplica().getCommittedSequence() == sequence)
+            .findFirst();
+        if (source.isPresent()) {
+            startCloning(source.get(), missingIds);
+            return false;
+        }
+        // An incomplete clone is deleted, and the child is then repaired like any shard without a store.
+        missingIds.stream().filter(storeId -> replicas.findReplica(storeId) != null).forEach(storeId -> replicas.deleteReplica(storeId, this::runStep));
+        return missingIds.stream().noneMatch(replicas::isBusy);
+    }
+
+    private void startCloning(ShardState source, List<StoreId> storeIds) {
+        if (!storeIds.stream().allMatch(this::isClone)) {
+            endCloning();
+            cloning = new StoreCloning(log, replicas, state, source, storeIds, () -> stepTask.scheduleRun(0));
+        }
+    }
+
+    private void endCloning() {
+        if (cloning != null) {
+            cloning.endCloning();
+            cloning = null;
+            state.requestSave();
+        }
+    }
+
+    private void runStep() {
+        advanceCloning();
+        if (isEntryWaiting()) { state.resumeCommit(); }
+    }
+
+    private boolean isEntryWaiting() { return waitingIndex == state.getCommitIndex(); }
+
+    private static List<StoreId> listChildStoreIds(int parentId) {
+        return ShardIds.listChildIds(parentId).stream().map(childId -> new StoreId(childId, 0)).toList();
+    }
+}
