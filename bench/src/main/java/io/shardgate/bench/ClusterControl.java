@@ -70,7 +70,7 @@ public interface ClusterControl extends AutoCloseable {
             String httpAddress,
             @Nullable String clientAddress) {}
 
-    /** {@code shardGroupIds} holds the ID of each shard's group, by shard ID. */
+    /** {@code shardGroupIds} holds the group of each root shard, or of its first descendant. A move of a root takes all of those. */
     record Topology(List<Group> groups, List<Integer> shardGroupIds) {}
 
     /** The members are node IDs; all three are empty while the group has no primary. */

@@ -1,5 +1,6 @@
 package io.shardgate.bench.driver;
 
+import org.jspecify.annotations.Nullable;
 import io.shardgate.bench.driver.Driver.DriverSession;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.client.Callback;
@@ -21,7 +22,7 @@ public final class MultiplexDriver implements Driver {
 
     private final ShardgateClient client;
     private final GameCommands commands;
-    private final int shardCount;
+    private final int shardCount; private final KnownShards knownShards; private volatile @Nullable PoolTable recordedPools;
 
     public static final class MultiplexFactory implements Factory {
         @Override
@@ -37,7 +38,7 @@ public final class MultiplexDriver implements Driver {
                             : Math.ceilDiv(connectionCount, settings.getThreadCount()));
             ShardgateClient client = connectClient(settings);
             try {
-                return new MultiplexDriver(client, new GameCommands(dataset), countShards(client, dataset));
+                return new MultiplexDriver(client, dataset, countShards(client, dataset));
             } catch (IllegalArgumentException e) {
                 client.close();
                 throw e;
@@ -45,10 +46,10 @@ public final class MultiplexDriver implements Driver {
         }
     }
 
-    private MultiplexDriver(ShardgateClient client, GameCommands commands, int shardCount) {
+    private MultiplexDriver(ShardgateClient client, Dataset dataset, int shardCount) { this.knownShards = dataset.getKnownShards();
         this.shardCount = shardCount;
         this.client = client;
-        this.commands = commands;
+        this.commands = new GameCommands(dataset);
     }
 
     static ShardgateClient connectClient(ClientSettings settings) throws IOException {
@@ -66,7 +67,7 @@ public final class MultiplexDriver implements Driver {
         }
     }
 
-    /** The default pool needs only the client of release 0.1.0, so that the benchmark can measure that release too. */
+    
     static int countShards(ShardgateClient client, Dataset dataset) {
         String poolName = dataset.getParameters().extractPoolName();
         return poolName.isEmpty()
@@ -90,7 +91,7 @@ public final class MultiplexDriver implements Driver {
     public DriverSession createSession() {
         Session session = client.createSession();
         return request -> {
-            ReplyHandler handler = new ReplyHandler(request, commands);
+            ReplyHandler handler = new ReplyHandler(request, this);
             Command<Answer> command = Command.createCommand(commands.createArguments(request), handler);
             if (request.type == Request.RequestType.PURCHASE) {
                 command = command.withRequestId(request.getPurchase().requestId());
@@ -114,11 +115,15 @@ public final class MultiplexDriver implements Driver {
         client.close();
     }
 
-    private record ReplyHandler(Request request, GameCommands commands)
+    private void recordSplits() {
+ PoolTable pools = client.getPools();
+ if (!pools.equals(recordedPools)) { pools.listShardIds().forEach(shardId -> knownShards.addShard(pools, shardId)); recordedPools = pools; } }
+
+private record ReplyHandler(Request request, MultiplexDriver driver)
             implements ReplyDecoder<Answer>, Callback<Answer> {
         @Override
         public Answer decodeReply(RespReplyParser reply) {
-            return commands.decodeAnswer(request, reply);
+            driver.recordSplits(); return driver.commands.decodeAnswer(request, reply);
         }
 
         @Override

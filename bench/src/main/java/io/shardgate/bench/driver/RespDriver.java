@@ -1,5 +1,6 @@
 package io.shardgate.bench.driver;
 
+import io.shardgate.protocol.SessionToken;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -23,7 +24,7 @@ public final class RespDriver implements Driver {
     private final EventLoopGroup eventLoops;
     private final List<RespConnectionPool> pools = new ArrayList<>();
     private final RetryCounts retryCounts = new RetryCounts();
-    private final int shardCount;
+    private final int shardCount; private final SessionToken.EntryVisitor entryListener;
 
     public static final class RespFactory implements Factory {
         @Override
@@ -36,12 +37,12 @@ public final class RespDriver implements Driver {
             try (ShardgateClient client = MultiplexDriver.connectClient(settings)) {
                 int count = connectionCount == 0 ? DEFAULT_CONNECTION_COUNT : connectionCount;
                 return new RespDriver(
-                        settings, count, new GameCommands(dataset), MultiplexDriver.countShards(client, dataset));
+                        settings, count, new GameCommands(dataset), MultiplexDriver.countShards(client, dataset), (shardId, _) -> dataset.getKnownShards().addShard(client.getPools(), shardId));
             }
         }
     }
 
-    private RespDriver(ClientSettings settings, int connectionCount, GameCommands commands, int shardCount) {
+    private RespDriver(ClientSettings settings, int connectionCount, GameCommands commands, int shardCount, SessionToken.EntryVisitor entryListener) { this.entryListener = entryListener;
         this.shardCount = shardCount;
         int threadCount = settings.getThreadCount();
         eventLoops = new MultiThreadIoEventLoopGroup(
@@ -53,7 +54,7 @@ public final class RespDriver implements Driver {
 
     @Override
     public DriverSession createSession() {
-        TextToken token = new TextToken();
+        TextToken token = new TextToken(entryListener);
         return request ->
                 pools.get(ThreadLocalRandom.current().nextInt(pools.size())).submitRequest(request, token);
     }

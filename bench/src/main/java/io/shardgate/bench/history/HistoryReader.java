@@ -1,5 +1,6 @@
 package io.shardgate.bench.history;
 
+import io.shardgate.protocol.ShardIds;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -116,7 +117,7 @@ public final class HistoryReader implements Closeable {
             throw createMalformedError("cannot decode an operation: " + e);
         }
         if (operation.shardId() < 0
-                || operation.shardId() >= header.shardCount()
+                || ShardIds.getRootId(operation.shardId()) >= header.shardCount()
                 || operation.playerId() < 0
                 || operation.startNanos() > operation.endNanos()) {
             throw createMalformedError("invalid shard, player or times in " + operation);

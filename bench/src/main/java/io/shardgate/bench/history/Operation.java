@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One finished request. Times are comparable only within one generator.
  *
+ * @param shardId relative to the pool; the smallest shard of the player that the generator knew at the end
  * @param sessionId unique within the generator
  * @param startNanos taken before the request read its session's token
  * @param endNanos taken after the reply updated the session's token

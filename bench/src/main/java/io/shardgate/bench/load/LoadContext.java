@@ -165,8 +165,7 @@ public final class LoadContext {
         return new Operation(
                 generatorIndex,
                 kind,
-                answer.outcome(),
-                shardId,
+                answer.outcome(), dataset.getKnownShards().findShardId(shardId, dataset, request.playerId),
                 request.playerId,
                 sessionId,
                 startNanos - originNanos,

@@ -1,5 +1,6 @@
 package io.shardgate.bench.verify;
 
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.history.HistoryHeader;
 import io.shardgate.bench.history.HistoryReader;
@@ -44,7 +45,7 @@ public final class HistoryVerifier {
         operationCountsByShard = new long[header.shardCount()];
         readOperations(operation -> {
             operationCount++;
-            operationCountsByShard[operation.shardId()]++;
+            operationCountsByShard[ShardIds.getRootId(operation.shardId())]++;
             playerIds.set(operation.playerId());
         });
     }
@@ -93,8 +94,8 @@ public final class HistoryVerifier {
             shards.add(new ArrayList<>());
         }
         Consumer<Operation> collector = operation -> {
-            if (operation.shardId() >= firstShardId && operation.shardId() < endShardId) {
-                shards.get(operation.shardId() - firstShardId).add(operation);
+            if (ShardIds.getRootId(operation.shardId()) >= firstShardId && ShardIds.getRootId(operation.shardId()) < endShardId) {
+                shards.get(ShardIds.getRootId(operation.shardId()) - firstShardId).add(operation);
             }
         };
         readOperations(collector);

@@ -1,5 +1,6 @@
 package io.shardgate.bench.verify;
 
+import io.shardgate.protocol.ShardIds;
 import static io.shardgate.bench.verify.HistoryVerifier.LIVE_GENERATOR_INDEX;
 
 import io.shardgate.bench.history.Operation;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that no operation on one shard shows an older state than it must. Times are compared only within a generator.
+ * Checks that no operation on one root shard or its descendants shows an older state than it must. Times are compared only within a generator.
  * Between generators, order comes from values: a reply that shows another generator's purchase ended after that
  * purchase began, and therefore after everything that the other generator had finished by then.
  */
@@ -39,7 +40,9 @@ final class ShardChecker {
      */
     private record Generator(List<Operation> replies, Map<Integer, NavigableMap<Long, Long>> knownTimes) {}
 
-    private record SessionPlayer(long sessionId, int playerId) {}
+    private record SessionShard(long sessionId, int shardId) {}
+
+private record SessionPlayer(long sessionId, int playerId) {}
 
     ShardChecker(List<Operation> operations, boolean isPartial, Findings findings) {
         this.operations = operations;
@@ -106,7 +109,7 @@ final class ShardChecker {
         List<Operation> replies = Objects.requireNonNull(generators.get(generatorIndex)).replies;
         generatorOperations.sort(Comparator.comparingLong(Operation::startNanos));
         Map<Long, Long> firstStartBySession = new HashMap<>();
-        Map<Long, Long> tokenTimeBySession = new HashMap<>();
+        Map<SessionShard, Long> tokenTimeBySession = new HashMap<>();
         Map<SessionPlayer, Operation> newestReplies = new HashMap<>();
         int replyIndex = 0;
         for (Operation operation : generatorOperations) {
@@ -116,7 +119,7 @@ final class ShardChecker {
                         new SessionPlayer(reply.sessionId(), reply.playerId()), reply, ShardChecker::selectNewer);
                 // These raise the token past every write on the shard that was acknowledged before they began.
                 if (reply.kind() == Kind.FRESH_READ || reply.kind() == Kind.PURCHASE) {
-                    tokenTimeBySession.merge(reply.sessionId(), reply.startNanos(), Math::max);
+                    tokenTimeBySession.merge(new SessionShard(reply.sessionId(), reply.shardId()), reply.startNanos(), Math::max);
                 }
             }
             long firstStartNanos =
@@ -136,7 +139,7 @@ final class ShardChecker {
                     operation,
                     newestReplies.get(new SessionPlayer(operation.sessionId(), operation.playerId())),
                     firstStartNanos,
-                    tokenTimeBySession.getOrDefault(operation.sessionId(), NO_TIME));
+                    ShardIds.streamPath(operation.shardId()).mapToLong(shardId -> tokenTimeBySession.getOrDefault(new SessionShard(operation.sessionId(), shardId), NO_TIME)).max().orElseThrow());
         }
     }
 

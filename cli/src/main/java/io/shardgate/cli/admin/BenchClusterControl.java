@@ -1,5 +1,10 @@
 package io.shardgate.cli.admin;
 
+import java.util.TreeMap;
+import io.shardgate.server.ServerProcess;
+import io.shardgate.core.topology.MoveState;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.cli.process.Role;
 import io.shardgate.bench.ClusterControl;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.session.AdminSession;
@@ -89,13 +94,20 @@ public final class BenchClusterControl implements ClusterControl {
                                 Objects.requireNonNullElse(group.asyncFollower(), ""),
                                 group.isHealthy()))
                         .toList(),
-                shards.stream().map(ClusterStatus.ShardStatus::groupId).toList());
+                List.copyOf(shards.stream().collect(Collectors.toMap(shard -> ShardIds.getRootId(shard.shardId()), ClusterStatus.ShardStatus::groupId, (first, _) -> first, TreeMap::new)).values()));
     }
 
     @Override
     public MoveState moveShard(MoveRequest request, Consumer<MoveState> listener) throws IOException {
-        var command = new AdminCommand.MoveShard(
-                request.shardId(),
+        List<Integer> childIds = callCoordinator(AdminSession::getStatus).shards().stream()
+ .filter(shard -> !ShardIds.isRoot(shard.shardId()) && ShardIds.containsShard(request.shardId(), shard.shardId()) && shard.groupId() != request.targetGroupId())
+ .map(ClusterStatus.ShardStatus::shardId).toList();
+MoveState state = moveUnsplitShard(childIds.isEmpty() ? request.shardId() : childIds.getFirst(), request, listener);
+for (int index = 1; index < childIds.size() && state.isCompleted(); index++) { state = moveUnsplitShard(childIds.get(index), request, listener); }
+return state; }
+
+private MoveState moveUnsplitShard(int shardId, MoveRequest request, Consumer<MoveState> listener) throws IOException {
+var command = new AdminCommand.MoveShard(shardId,
                 request.targetGroupId(),
                 request.maxFreeze().toNanos(),
                 request.copyBytesPerSecond(),

@@ -109,6 +109,9 @@ public final class Balancer {
                     .orElseGet(() -> describeMeasurement("no move is needed"));
         }
         listPlannedMoves(models).forEach(this::startMove);
+// A group that is down is missing from its model, together with its shards.
+if (sampler.getRemainingWarmUpMillis() == 0 && state.getGroups().values().stream().allMatch(group -> group.isServing() && (!group.isDraining() || group.getShardIds().isEmpty()))) {
+ models.values().forEach(model -> startSplits(new SplitPlanner(state, model, context.getMillis()).planSplitsForSize())); }
     }
 
     /** Plans to the end, as if the present state had lasted and each move completed. Changes nothing. */
@@ -185,7 +188,8 @@ public final class Balancer {
                 .flatMap(group -> group.getMoves().stream())
                 .toList();
         boolean isEnabled = state.getRecord().isBalancerEnabled();
-        // A source frees its space some time after the end of a move, so each further move for space waits again.
+        if (goal.goal() == Goal.LOAD && isEnabled && isAwaitingSplit(model)) { return "waiting for a split, and for the load of its children"; }
+// A source frees its space some time after the end of a move, so each further move for space waits again.
         boolean wasActive = hysteresis.isActive && goal.goal() != Goal.SPACE;
         hysteresis.isActive =
                 wasActive && isEnabled && runningMoves.stream().anyMatch(move -> move.initiator == Initiator.BALANCER);
@@ -201,8 +205,7 @@ public final class Balancer {
         int formerCount = model.plannedMoves.size();
         boolean isIdle = runningMoves.isEmpty() && formerCount == 0;
         planner.planMoves(isIdle);
-        if (model.plannedMoves.size() == formerCount) {
-            return isIdle ? describeImpasse(goal) : "waiting for running moves";
+        if (model.plannedMoves.size() == formerCount && !(isIdle && goal.goal() == Goal.LOAD && startSplits(new SplitPlanner(state, model, context.getMillis()).planSplitsForLoad()))) { return isIdle ? describeImpasse(goal) : "waiting for running moves";
         }
         hysteresis.isActive = true;
         hysteresis.satisfiedAtMillis = context.getMillis();
@@ -243,7 +246,25 @@ public final class Balancer {
         }
     }
 
-    private boolean isEligibleTarget(int shardId, int groupId) {
+    /** Returns whether any split has started. */
+private boolean startSplits(Stream<SplitPlanner.PlannedSplit> splits) {
+ boolean hasStarted = false;
+ for (SplitPlanner.PlannedSplit split : splits.toList()) {
+  Shard shard = split.shard();
+  if (state.getRecord().isBalancerEnabled() && state.getRecord().isSplitEnabled() && !state.shardPins.isPinned(shard.id) && tracker.splits.tryStartAutomaticSplit(shard)) {
+   LOGGER.info("shardId={} needs a split: {}", shard.id, split.reason());
+   hasStarted = true;
+  }
+ }
+ return hasStarted;
+}
+
+private boolean isAwaitingSplit(BalanceModel model) {
+ return model.sortGroups(group -> group.load).stream().flatMap(group -> group.shards.stream()).map(shard -> state.getShard(shard.shardId()))
+   .anyMatch(shard -> tracker.splits.isSplitting(shard) || shard.load.sustained.isEstimated());
+}
+
+private boolean isEligibleTarget(int shardId, int groupId) {
         Group target = requireNonNull(state.getGroups().get(groupId));
         return tracker.findWaitReason(state.getShard(shardId), target).isEmpty()
                 && MoveTargets.findRefusal(state, state.getShard(shardId), target)

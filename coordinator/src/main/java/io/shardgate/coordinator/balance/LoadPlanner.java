@@ -43,7 +43,7 @@ record LoadPlanner(BalanceModel model) implements BalancePlanner {
     }
 
     /** The sustained load lags behind each change, so it is used only while the latest load confirms it. */
-    private boolean isOverloaded(GroupEstimate group, double ratio) {
+    boolean isOverloaded(GroupEstimate group, double ratio) {
         return group.load > Math.max(model.minLoad, ratio * model.meanLoad) && isConfirmed(group);
     }
 

@@ -106,10 +106,10 @@ private static boolean isLive(ClusterState state, Shard shard) { Group owner =  
         Node primary = owner == null ? null : owner.findServingPrimary();
         return owner != null
                 && primary != null
-                && !getHealth(primary).isDamaged(shardId)
+                && !getHealth(primary).isDamaged(shard.id)
                 && owner.isLive()
                 && owner.listNodes(member -> member.isVerified()
-                                        && !getHealth(member).isDamaged(shardId))
+                                        && !getHealth(member).isDamaged(shard.id))
                                 .size()
                         >= 2;
     }

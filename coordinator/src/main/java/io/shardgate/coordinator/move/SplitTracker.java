@@ -92,7 +92,15 @@ public boolean isSplitting(Shard shard) {
         context.writer.runWhenDurable(() -> pollMembers(attempt));
     }
 
-    public void handleReply(ControlMessage.SplitReply reply) {
+    /** Returns whether it has started a split for the balancer. A group whose last attempt failed gets no other for a while. */
+public boolean tryStartAutomaticSplit(Shard shard) {
+ Attempt last = lastAttemptsByGroupId.get(shard.getRoute().groupId());
+ boolean isDue = (last == null || state.isSplit(last.route.shardId()) || context.getMillis() - last.startMillis >= 2 * ATTEMPT_TIMEOUT_MILLIS)
+   && findRefusal(shard).isEmpty() && findWaitReason(shard).isEmpty();
+ if (isDue) { startSplit(shard, 0); }
+ return isDue; }
+
+public void handleReply(ControlMessage.SplitReply reply) {
         Attempt attempt = lastAttemptsByGroupId.get(reply.route().groupId());
         if (attempt == null || !attempt.isRunning || !attempt.route.equals(reply.route())) { return; }
         if (!reply.refusal().isEmpty()) {

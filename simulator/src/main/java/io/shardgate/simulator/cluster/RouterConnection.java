@@ -1,5 +1,6 @@
 package io.shardgate.simulator.cluster;
 
+import java.util.OptionalInt;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.netty.buffer.Unpooled;
@@ -25,7 +26,7 @@ public final class RouterConnection {
     private final ArrayDeque<Consumer<Reply>> callbacks = new ArrayDeque<>();
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
-    private long replyTimeoutNanos = 2 * SECOND;
+    private OptionalInt announcedShardId = OptionalInt.empty(); private long replyTimeoutNanos = 2 * SECOND;
 
     /** Commands that are sent at the same time arrive as one packet. */
     private long lastSendNanos = -1;
@@ -87,7 +88,10 @@ public final class RouterConnection {
         sendCommand(command, reply -> (reply.isError() ? onError : onSuccess).accept(reply));
     }
 
-    public void closeConnection() {
+    /** Returns the last child that the router has announced. */
+public OptionalInt findAnnouncedShardId() { return announcedShardId; }
+
+public void closeConnection() {
         callRouter(ClientConnection::handleClose);
         routerSide = null;
     }
@@ -115,8 +119,7 @@ public final class RouterConnection {
         parser.appendBytes(Unpooled.wrappedBuffer(bytes));
         while (parser.parseNextReply()) {
             if (parser.isPush()) {
-                // The workload does not need the announcement of a pool.
-                parser.skipValue();
+                Reply push = Reply.convertValue(parser.readValue()); if (push.getElement(0).getText().equals("shard")) { announcedShardId = OptionalInt.of(Integer.parseInt(push.getElement(1).getText())); }
                 continue;
             }
             Reply reply = Reply.convertValue(parser.readValue());

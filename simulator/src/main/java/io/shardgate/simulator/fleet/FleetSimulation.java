@@ -112,7 +112,7 @@ public final class FleetSimulation {
         ClusterStatus status = cluster.fetchStatus();
         Cost cost = measurePhase(() -> {
             for (int shardId = 0; shardId < MOVE_COUNT; shardId++) {
-                moveShard(shardId, (status.shards().get(shardId).groupId() + 1) % settings.groupCount());
+                moveShard(shardId, (status.getShard(shardId).groupId() + 1) % settings.groupCount());
             }
         });
         double routerMoveCount = (double) MOVE_COUNT * settings.routerCount();

@@ -283,7 +283,8 @@ public long getCommitIndex() {
         pools = ShardTransitions.mergePools(pools, control);
         switch (control) {
             case TermBegin entry -> commitTermBegin(entry);
-            case ControlEntry.PoolChange _, ControlEntry.Split _, NoOperation _, MoveEntry _ -> {}
+            case ControlEntry.Split entry -> commitSplit(entry);
+case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
             case CommitSetChange entry -> {
                 exclusion = new Exclusion(term, entry.excludedPosition());
                 // A saved readmission shows after a restart that two logs which still exclude this member are old.
@@ -310,7 +311,13 @@ public long getCommitIndex() {
         }
     }
 
-    private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
+    /** Advances the stores of the children from their parent's last sequence to their own first one. */
+private void commitSplit(ControlEntry.Split entry) {
+ for (int childId : ShardIds.listChildIds(entry.route().shardId())) {
+  ShardState child = findShardOf(new StoreId(childId, 0));
+  if (child != null) { new StoreReplay(child, child.getReplica()).finishReplay(commitIndex); } } }
+
+private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
         ShardState shard = getShard(entry.shardId());
         if (entry instanceof ScrubEnd end && shard.phase.isOwner()) {
             setScrubResult(shard, shard.scrubResult.applyScrubEnd(end, commitIndex, shard.sequence));

@@ -1,0 +1,65 @@
+package io.shardgate.coordinator.balance;
+
+import io.shardgate.coordinator.state.ClusterState;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.List;
+import java.util.stream.Stream;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.core.runtime.ByteSizes;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.coordinator.balance.BalanceModel.GroupEstimate;
+import io.shardgate.coordinator.balance.BalanceModel.ShardEstimate;
+
+/** Chooses the shards that the balancer splits. No split can be undone, so a small shard is split only if moves cannot do the job. */
+record SplitPlanner(ClusterState state, BalanceModel model, long nowMillis) {
+    private static final long MAX_SHARD_BYTES = 16L << 30;
+    private static final long SMALL_SHARD_BYTES = 1L << 30;
+    private static final int MIN_SHARDS_PER_GROUP = 16;
+
+    /** After its trim, a child's size includes its sibling's rows until compactions have freed them. */
+    private static final long COMPACTION_MILLIS = 300_000;
+
+    /** A shard with this share of the load of its ancestor {@link #HOT_SLOT_LEVEL_COUNT} levels up probably has one hot slot. */
+    private static final double HOT_SLOT_SHARE = 0.8;
+
+    private static final int HOT_SLOT_LEVEL_COUNT = 3;
+
+    record PlannedSplit(Shard shard, String reason) {}
+
+    /** Plans at most one split in each group. */
+    Stream<PlannedSplit> planSplitsForSize() {
+        List<GroupEstimate> groups = model.sortGroups(group -> -group.weightBytes);
+        int shardCount = groups.stream().mapToInt(group -> group.shards.size()).sum();
+        long minSizeBytes = shardCount < MIN_SHARDS_PER_GROUP * groups.size() ? SMALL_SHARD_BYTES : MAX_SHARD_BYTES;
+        if (shardCount < groups.size()) {
+            return groups.stream().flatMap(group -> findLargestShard(group, _ -> true).stream())
+                .limit((long) groups.size() - shardCount)
+                .map(shard -> new PlannedSplit(shard, shardCount + " shards cannot fill " + groups.size() + " groups"));
+        }
+        return groups.stream()
+            .flatMap(group -> findLargestShard(group, shard -> shard.getSizeBytes() >= minSizeBytes && nowMillis - shard.getUntrimmedAtMillis() >= COMPACTION_MILLIS).stream())
+            .map(shard -> new PlannedSplit(shard, "it has " + ByteSizes.formatSize(shard.getSizeBytes())));
+    }
+
+    /** Plans at most one split in each overloaded group. Requires that no move helps. */
+    Stream<PlannedSplit> planSplitsForLoad() {
+        return model.sortGroups(group -> -group.load).stream()
+            .filter(group -> new LoadPlanner(model).isOverloaded(group, LoadPlanner.STOP_RATIO))
+            .flatMap(group -> group.shards.stream().max(Comparator.comparingDouble(ShardEstimate::load)).stream())
+            .filter(shard -> shard.load() > (LoadPlanner.STOP_RATIO - 1) * model.meanLoad
+                && (shard.isMovable() || shard.load() > LoadPlanner.STOP_RATIO * model.meanLoad) && !hasHotSlot(shard))
+            .map(shard -> new PlannedSplit(state.getShard(shard.shardId()), "no move can spread its " + Math.round(shard.load()) + " operations/s"));
+    }
+
+    private Optional<Shard> findLargestShard(GroupEstimate group, Predicate<Shard> filter) {
+        return group.shards.stream().map(shard -> state.getShard(shard.shardId())).filter(filter.and(shard -> !state.shardPins.isPinned(shard.id))).max(Comparator.comparingLong(Shard::getSizeBytes));
+    }
+
+    private boolean hasHotSlot(ShardEstimate shard) {
+        return ShardIds.getDepth(shard.shardId()) >= HOT_SLOT_LEVEL_COUNT
+            && shard.load() >= HOT_SLOT_SHARE * state.listOverlappingShards(ShardIds.getAncestorId(shard.shardId(), HOT_SLOT_LEVEL_COUNT)).stream()
+                .mapToDouble(other -> other.load.sustained.getSustainedRate()).sum();
+    }
+}
