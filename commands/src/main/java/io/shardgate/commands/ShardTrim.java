@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.keyspace.LastDeletions;
 import java.nio.ByteBuffer;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RecordReader;
@@ -67,7 +68,7 @@ public final class ShardTrim {
             case RowTables.PAGES, RowTables.CHUNKS -> trimObject(cursor);
             case RowTables.PERMANENT_REQUESTS -> trimRows(cursor, (_, row) -> RequestRecord.hasHashTag(row) && !slots.containsSlot(Slots.computeTagSlot(RequestRecord.readHashTag(row))));
             default -> {
-                discardForeignPositions(cursor[0]);
+                discardForeignSlots(cursor[0]);
                 yield null;
             }
         };
@@ -94,13 +95,13 @@ public final class ShardTrim {
         return remainingRowCount > 0 ? null : RowTables.createSuccessor(keys.getLast());
     }
 
-    /** The keys of {@code table} continue with the top 4 bytes of a position. */
-    private void discardForeignPositions(byte table) {
+    /** The keys of {@code table} ascend with their slots. */
+    private void discardForeignSlots(byte table) {
         if (slots.firstSlot() > 0) { discardRange(createSlotKey(table, 0), createSlotKey(table, slots.firstSlot())); }
         if (slots.lastSlot() < Slots.SLOT_COUNT - 1) { discardRange(createSlotKey(table, slots.lastSlot() + 1), RowTables.createEndKey(table)); }
     }
 
-    private static byte[] createSlotKey(byte table, int slot) {
+    private static byte[] createSlotKey(byte table, int slot) { if (table == RowTables.DELETIONS) { return LastDeletions.createBucketKey(ScanCursors.computePosition(slot, 0)); }
         return ByteBuffer.allocate(1 + Integer.BYTES).put(table).putInt((int) (ScanCursors.computePosition(slot, 0) >>> Integer.SIZE)).array();
     }
 

@@ -43,11 +43,7 @@ class MoveFaultMatrixTest {
         ROUTER
     }
 
-    enum Failure {
-        KILL,
-        PAUSE,
-        PARTITION
-    }
+    
 
     private Scenario scenario;
 
@@ -55,7 +51,7 @@ class MoveFaultMatrixTest {
         List<Arguments> cases = new ArrayList<>();
         for (MoveStep step : MoveStep.values()) {
             for (FaultyRole faultyRole : FaultyRole.values()) {
-                for (Failure failure : Failure.values()) {
+                for (HostFailure failure : HostFailure.values()) {
                     cases.add(Arguments.of(step, faultyRole, failure, cases.size()));
                 }
             }
@@ -65,12 +61,12 @@ class MoveFaultMatrixTest {
 
     @ParameterizedTest
     @MethodSource("listCases")
-    void moveEndsWhileTheFaultyHostStaysDown(MoveStep step, FaultyRole faultyRole, Failure failure, int seed) {
+    void moveEndsWhileTheFaultyHostStaysDown(MoveStep step, FaultyRole faultyRole, HostFailure failure, int seed) {
         scenario = createScenario(seed, 2, 2);
         Host host = findFaultyHost(faultyRole);
         runMoveUntil(step);
 
-        Fault fault = injectFailure(failure, host);
+        Fault fault = failure.injectFailure(scenario, host);
         MoveStatus move = scenario.awaitMove(1);
 
         // Only a target member that fails before it holds the checkpoint can prevent the move.
@@ -87,7 +83,7 @@ class MoveFaultMatrixTest {
     @ParameterizedTest
     @MethodSource("listCases")
     void concurrentMovesEndAfterSecondCrashDuringRecovery(
-            MoveStep step, FaultyRole faultyRole, Failure failure, int seed) {
+            MoveStep step, FaultyRole faultyRole, HostFailure failure, int seed) {
         scenario = createScenario(seed, 3, 6);
         Host host = findFaultyHost(faultyRole);
         Fault slowCopies = scenario.network.holdMessages(
@@ -107,7 +103,7 @@ class MoveFaultMatrixTest {
 
         List<Envelope> recoveryMessages = scenario.recordMessages(
                 hasType(Appoint.class).or(hasType(JoinGrant.class)).or(hasType(FollowReply.class)));
-        Fault fault = injectFailure(failure, host);
+        Fault fault = failure.injectFailure(scenario, host);
         slowCopies.endFault();
         scenario.context.scheduler().scheduleAction(1500 * MILLISECOND, fault::endFault);
         scenario.context.scheduler().runUntil(() -> !recoveryMessages.isEmpty(), 1600 * MILLISECOND);
@@ -177,22 +173,4 @@ class MoveFaultMatrixTest {
         };
     }
 
-    private Fault injectFailure(Failure failure, Host host) {
-        return switch (failure) {
-            case KILL -> {
-                host.killProcess();
-                yield host::startProcess;
-            }
-            case PAUSE -> {
-                host.setPaused(true);
-                yield () -> host.setPaused(false);
-            }
-            case PARTITION -> {
-                if (scenario.cluster.getMetadata().isLeader(host.getProcess())) {
-                    scenario.cluster.getMetadata().deposeLeader(60 * SECOND);
-                }
-                yield scenario.network.isolateHosts(Set.of(host));
-            }
-        };
-    }
 }

@@ -369,8 +369,9 @@ final class Scenario {
     }
 
     ClusterStatus.ShardStatus fetchShard(int shardId) {
-        return cluster.fetchStatus().shards().get(shardId);
-    }
+        return cluster.fetchStatus().getShard(shardId); }
+
+void completeSplit(int shardId) { cluster.runCommand(new AdminCommand.SplitShard(shardId), AdminResult.Done.class); }
 
     /** Runs the recovery phase of a random simulation. */
     void checkRecovery() {

@@ -45,7 +45,7 @@ public record LastDeletions(long keyHash, long sequence, long otherKeysSequence)
         return ScanCursors.computePosition(Slots.computeSlot(key), SipHash.computeHash(key));
     }
 
-    private static byte[] createBucketKey(long keyHash) {
+    public static byte[] createBucketKey(long keyHash) {
         return ByteBuffer.allocate(1 + Integer.BYTES)
                 .put(RowTables.DELETIONS)
                 .putInt((int) (keyHash >>> (Long.SIZE - BUCKET_BITS)))

@@ -79,7 +79,7 @@ private boolean haveSplitsChanged;
         int selectedId = firstShardId; int slot = splitShardIds.isEmpty() ? 0 : environment.getRandom().nextInt(Slots.SLOT_COUNT);
         for (int offset = 0; offset < shards.length; offset++) {
             int shardId = getPools().findLeafId((firstShardId + offset) % shards.length, slot);
-            Group group = findGroup(shards[shardId].groupId);
+            Group group = findGroup(getShard(shardId).groupId);
             if (group != null && group.getNode(Role.PRIMARY).health == Node.Health.RESPONSIVE) {
                 selectedId = shardId;
                 if (group.getNode(Role.PRIMARY).distance != Distance.OTHER_REGION) {

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.ShardIds;
 import java.util.function.IntPredicate;
 import static io.shardgate.simulator.runtime.ValueFormatter.formatValue;
@@ -129,11 +130,11 @@ public long getMaxShownSequence(IntPredicate isIncluded) {
 
     private static void checkRead(StorageHost host, Call call, DataReply reply) {
         DataRequest request = call.request();
-        boolean isFresh = request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE;
+        boolean isFresh = request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE || FoldedSequences.isFolded(request.tokenSequence());
         // The hint is 0 if the shard left the node while a worker thread ran the read.
         long position = reply.hints().committedSequence();
         if (position != 0
-                && position < Math.max(Math.max(request.tokenSequence(), request.floorSequence()), reply.sequence())) {
+                && position < Math.max(Math.max(FoldedSequences.getRequiredSequence(request.tokenSequence()), request.floorSequence()), reply.sequence())) {
             throw createViolation("TokenRead", host, request, reply);
         }
         if (isFresh && reply.sequence() < call.shownSequence()) {

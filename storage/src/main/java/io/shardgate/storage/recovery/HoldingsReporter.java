@@ -196,7 +196,7 @@ final class HoldingsReporter {
     private StoreView describeStore(LogProjection projection, ShardReplica replica) {
         StoreId storeId = replica.getStoreId();
         // A clone may lack writes of its parent, whose own store stands for the child until the split takes effect.
-boolean isClone = !ShardIds.isRoot(storeId.shardId()) && storeId.moveId() == 0 && data.state().findShardOf(storeId) == null && data.state().getCommitIndex() > 0;
+boolean isClone = storeId.isClone() && data.state().findShardOf(storeId) == null && data.state().getCommitIndex() > 0;
 long loggedSequence = isClone ? -1 : projection.getLoggedSequence(storeId); LogProjection.MovedStore moved = isClone ? null : projection.findMovedStore(storeId);
         return new StoreView(
                 storeId.shardId(),

@@ -14,7 +14,7 @@ import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.core.disk.StoreId;
 /**
  * Provides the stores of children. Invariant: when an entry creates a child, a member with an intact store of its parent has the
- * child's store at the parent's last sequence, and any other member has none or a later one.
+ * child's store at the parent's last sequence. On any other member the child is damaged until its store has that sequence.
  *
  * <p>A split normally finds the stores prepared. Otherwise, as after a restart, the entry waits while they are cloned.
  */
@@ -47,7 +47,7 @@ public final class ChildStores {
             requestedNanos = context.getNanoTime();
             startCloning(parent, storeIds);
         }
-        return cloning != null && isClone(storeIds.getFirst()) && cloning.isCurrent() && cloning.isReady();
+        return cloning != null && isCloning(storeIds.getFirst()) && cloning.isCurrent() && cloning.isReady();
     }
 
     /** Returns the first log index that must stay, also for a restart. */
@@ -60,7 +60,7 @@ public final class ChildStores {
         runStep();
     }
 
-    boolean isClone(StoreId storeId) { return cloning != null && cloning.hasStore(storeId); }
+    boolean isCloning(StoreId storeId) { return cloning != null && cloning.hasStore(storeId); }
 
     void advanceCloning() {
         if (cloning != null && cloning.isCurrent()) { cloning.advanceCloning(); }
@@ -95,13 +95,12 @@ public final class ChildStores {
             startCloning(source.get(), missingIds);
             return false;
         }
-        // An incomplete clone is deleted, and the child is then repaired like any shard without a store.
-        missingIds.stream().filter(storeId -> replicas.findReplica(storeId) != null).forEach(storeId -> replicas.deleteReplica(storeId, this::runStep));
+        // The child is then repaired, from an incomplete clone and the log or from a peer.
         return missingIds.stream().noneMatch(replicas::isBusy);
     }
 
     private void startCloning(ShardState source, List<StoreId> storeIds) {
-        if (!storeIds.stream().allMatch(this::isClone)) {
+        if (!storeIds.stream().allMatch(this::isCloning)) {
             endCloning();
             cloning = new StoreCloning(log, replicas, state, source, storeIds, () -> stepTask.scheduleRun(0));
         }

@@ -427,7 +427,7 @@ private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
             changeCount++;
             shard.scrubResult = ScrubResult.NONE;
         }
-        attachReplica(shard);
+        if (!hadStore && hasIncompleteClone(shard)) { shard.replica = replicas.createMissingReplica(shard.getStoreId()); } attachReplica(shard);
         if (wasUnknown && shard.phase.hasStore() && shard.route.generation() == 1) {
             // An empty store advances to the initial sequence of its pool, and an incompletely restored one is damaged.
             new StoreReplay(shard, shard.getReplica()).finishReplay(commitIndex);
@@ -439,7 +439,10 @@ private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
         listener.handleShardChange(shard);
     }
 
-    /** Gives {@code shard} the replica of its store. A repaired one replaces a damaged one only once it has caught up. */
+    private boolean hasIncompleteClone(ShardState shard) {
+ return shard.phase.hasStore() && shard.getStoreId().isClone() && !replicas.hasReplica(shard.getStoreId(), shard.lostRanges.getLast().first() - 1); }
+
+/** Gives {@code shard} the replica of its store. A repaired one replaces a damaged one only once it has caught up. */
     public void attachReplica(ShardState shard) {
         ShardReplica replica = shard.phase.hasStore() ? selectReplica(shard) : null;
         shard.replica = replica;

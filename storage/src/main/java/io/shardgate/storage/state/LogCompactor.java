@@ -79,7 +79,7 @@ public final class LogCompactor {
         boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
         long keptIndex = Math.min(findFirstKeptIndex(log, saved), rebuildIndex);
         log.discardBefore(Math.min(keptIndex, Math.min(followerIndex, repairIndex)));
-        if (!flushReleasedStores(storeId -> state.findShardOf(storeId) != null || state.getChildStores().isClone(storeId))) {
+        if (!flushReleasedStores(storeId -> state.findShardOf(storeId) != null || state.getChildStores().isCloning(storeId))) {
             return;
         }
         if (state.getCommitIndex() == saved.index()) {

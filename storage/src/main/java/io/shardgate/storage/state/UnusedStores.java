@@ -82,9 +82,9 @@ public final class UnusedStores {
                         .listProposedShardIds(data.member().getGroupId())
                         .contains(storeId.shardId())) {
             return false;
-        } else if (current == null && !ShardIds.isRoot(storeId.shardId()) && storeId.moveId() == 0) {
+        } else if (current == null && storeId.isClone()) {
 // A split that does take effect clones its stores again. A restore creates them before the first entry.
-return saved.index() > 0 && !data.state().getChildStores().isClone(storeId);
+return saved.index() > 0 && !data.state().getChildStores().isCloning(storeId);
 } else if (current == null) {
             // A recovered history does not know the shard, which belongs to another group.
             return saved.recoveries().stream()

@@ -1,0 +1,121 @@
+package io.shardgate.simulator;
+
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.core.admin.AdminCommand;
+import org.junit.jupiter.api.Test;
+import io.shardgate.simulator.check.ConvergenceChecker;
+import java.util.ArrayList;
+import io.shardgate.core.message.ControlMessage;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.storage.log.ControlEntry;
+import java.util.List;
+import java.util.function.Predicate;
+import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A forced recovery keeps what survives of a split shard, and no session reads past its own lost write. */
+class SplitRecoveryTest extends SplitFixture {
+    private final StorageHost survivor = scenario.getAsyncFollower(0);
+
+    @Test
+    void splitStandsAlthoughTheSurvivorLacksIt() {
+        String keptToken = incrementKey(incrementKey("NEW", LOWER_KEY), UPPER_KEY);
+        Fault lag = splitWithoutSurvivor(() -> {});
+        String lostToken = incrementKey(keptToken, UPPER_KEY);
+
+        recoverFrom(survivor, lag);
+
+        assertThat(fetchShardIds()).containsExactly(LOWER_ID, UPPER_ID);
+        assertThat(readKey(keptToken, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
+        Reply siblingRead = readKey(lostToken, LOWER_KEY);
+        assertThat(siblingRead.getElement(1).getText()).isEqualTo("1");
+        assertThat(readKey(siblingRead.getElement(0).getText(), UPPER_KEY).toString()).startsWith("-BADTOKEN");
+        ConvergenceChecker.waitUntilConverged(scenario.cluster);
+    }
+
+    @Test
+    void lostWriteOfTheParentIsRefusedAfterTheSessionHasUsedTheOtherChild() {
+        incrementKey("NEW", UPPER_KEY);
+        List<String> tokens = new ArrayList<>();
+        ReleasedSession releasedSession = new ReleasedSession();
+        Fault lag = splitWithoutSurvivor(() -> {
+            tokens.add(incrementKey("NEW", UPPER_KEY));
+            releasedSession.runCall("INCR", UPPER_KEY);
+        });
+        scenario.completeMove(LOWER_ID, 1);
+
+        recoverFrom(survivor, lag);
+
+        assertThat(scenario.runCommand("GET", UPPER_KEY)).hasToString("1");
+        String token = incrementKey(tokens.getFirst(), LOWER_KEY);
+        assertThat(readKey(token, UPPER_KEY).toString()).startsWith("-BADTOKEN");
+        assertThat(releasedSession.runCall("INCR", LOWER_KEY)).hasToString("2");
+        assertThat(releasedSession.runCall("GET", UPPER_KEY).toString()).startsWith("-BADTOKEN");
+    }
+
+    @Test
+    void releasedClientGetsOneRefusalForALostWriteOfAChild() {
+        scenario.completeSplit(0);
+        scenario.completeMove(LOWER_ID, 1);
+        Fault lag = stopReplicationTo(survivor);
+        ReleasedSession session = new ReleasedSession();
+        session.runCall("INCR", UPPER_KEY);
+
+        recoverFrom(survivor, lag);
+
+        assertThat(session.runCall("INCR", LOWER_KEY)).hasToString("1");
+        assertThat(session.runCall("GET", UPPER_KEY).toString()).startsWith("-BADTOKEN");
+        assertThat(session.runCall("GET", LOWER_KEY)).hasToString("1");
+        assertThat(session.runCall("GET", UPPER_KEY)).hasToString("null");
+    }
+
+    @Test
+    void splitThatOnlyARouterHasSeenIsUndone() {
+        String keptToken = incrementKey("NEW", UPPER_KEY);
+        scenario.router.getRouter().setIgnoringMapUpdates(true);
+        List<Envelope> splits = scenario.recordMessages(hasType(ControlEntry.Split.class));
+        Fault lag = scenario.network.dropMessages(envelope -> !splits.isEmpty()
+            && ((envelope.receiver().equals(survivor) && envelope.sender() instanceof StorageHost)
+                || (envelope.message() instanceof ControlMessage.Heartbeat heartbeat && heartbeat.shards() != null)));
+        scenario.runForMillis(2_000);
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
+        scenario.awaitFirst(splits);
+        String lostToken = incrementKey(keptToken, UPPER_KEY);
+        assertThat(SessionToken.parseToken(lostToken.getBytes(UTF_8)).getSequence(UPPER_ID)).isPositive();
+
+        recoverFrom(survivor, lag);
+
+        assertThat(fetchShardIds()).containsExactly(0);
+        assertThat(readKey(keptToken, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
+        assertThat(readKey(lostToken, UPPER_KEY).toString()).startsWith("-BADTOKEN");
+        scenario.completeSplit(0);
+        assertThat(readKey(lostToken, UPPER_KEY).toString()).startsWith("-BADTOKEN");
+    }
+
+    /** The survivor prepares the split, and then receives neither the writes of {@code lostWrites} nor any later entry. */
+    private Fault splitWithoutSurvivor(Runnable lostWrites) {
+        Predicate<Envelope> isSwitchRequest = envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
+        Fault switchDelay = scenario.network.dropMessages(isSwitchRequest);
+        List<AdminResult> results = new ArrayList<>();
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, results::add);
+        scenario.runUntilSent(isSwitchRequest);
+        Fault lag = stopReplicationTo(survivor);
+        lostWrites.run();
+        switchDelay.endFault();
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
+        return lag;
+    }
+}
