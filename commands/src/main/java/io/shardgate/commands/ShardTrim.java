@@ -26,12 +26,15 @@ public final class ShardTrim {
     private static final byte[] END = {};
 
     /** In key order. */
-    private static final byte[] TABLES = {RowTables.PAGES, RowTables.DELETIONS, RowTables.HEADS, RowTables.CHUNKS, RowTables.PERMANENT_REQUESTS};
+    private static final byte[] TABLES = {RowTables.PAGES, RowTables.DELETIONS, RowTables.DEADLINES, RowTables.HEADS, RowTables.CHUNKS, RowTables.PERMANENT_REQUESTS};
 
     /** The table, the creating sequence and the tag prefix. */
     private static final int OBJECT_PREFIX_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
-    private final RecordReader reader;
+    /** The table and the deadline. */
+private static final int EXPIRY_POSITION_OFFSET = 7;
+
+private final RecordReader reader;
     private final SlotRange slots;
     private final List<RowChange> changes = new ArrayList<>();
     private int remainingRowCount;
@@ -67,7 +70,8 @@ public final class ShardTrim {
         return switch (cursor[0]) {
             case RowTables.PAGES, RowTables.CHUNKS -> trimObject(cursor);
             case RowTables.PERMANENT_REQUESTS -> trimRows(cursor, (_, row) -> RequestRecord.hasHashTag(row) && !slots.containsSlot(Slots.computeTagSlot(RequestRecord.readHashTag(row))));
-            default -> {
+            case RowTables.DEADLINES -> trimRows(cursor, (key, _) -> !slots.containsSlot(ScanCursors.getSlot(ByteBuffer.wrap(key).getLong(EXPIRY_POSITION_OFFSET))));
+default -> {
                 discardForeignSlots(cursor[0]);
                 yield null;
             }

@@ -147,7 +147,7 @@ class SplitTest extends SplitFixture {
     void fullDiskRefusesTheSplitAndTheOtherMembersDeleteTheirClones() {
         scenario.runCommand("SET", UPPER_KEY, "x".repeat(200_000)); scenario.runForMillis(1_000);
         StorageHost follower = scenario.getAsyncFollower(0);
-        follower.setVolumeBytes(follower.getImage().getUsedBytes() + 150_000); scenario.runForMillis(1_000);
+        follower.setVolumeBytes(follower.getImage().getUsedBytes()); follower.setReserveBytes(1 << 20); scenario.runForMillis(1_000);
 
         assertThat(runRefusedSplit(0)).contains(follower.getNodeId() + " lacks the free disk space");
 

@@ -35,6 +35,9 @@ public final class ChangeDecoder {
         KeyHead head;
 
         boolean isWhole;
+
+        /** Whether a change has replaced the row of the head. */
+        boolean isReplaced;
     }
 
     /** {@code earlierChunks} returns the row of a chunk that was logged before the first decoded entry. */
@@ -83,6 +86,7 @@ public final class ChangeDecoder {
         }
         KeyHead head = KeyHead.decodeHeader(FieldRecord.foldRow(change.value()));
         changed.head = head;
+        changed.isReplaced |= change.kind() != RowChange.Kind.APPEND;
         if (head.encoding() == KeyHead.Encoding.PAGED_HASH) {
             byte[] prefix = PagedFields.createPagePrefix(head, RowTables.getTagPrefix(change.key()));
             Predicate<RowChange> isOwnPage = page -> page.isWithin(prefix, RowTables.createPrefixEnd(prefix));
@@ -100,9 +104,12 @@ public final class ChangeDecoder {
     }
 
     private KeyChange describeValue(byte[] key, KeyHead head, ChangedKey changed) {
+        if (!changed.isReplaced && changed.fields.isEmpty()) {
+            return new KeyChange.Deadline(key, head.deadlineMillis());
+        }
         return switch (head.encoding()) {
-            case INLINE_STRING -> new KeyChange.StringValue(key, head.payload());
-            case CHUNKED_STRING -> new KeyChange.StringValue(key, takeLongValue(head.payload()));
+            case INLINE_STRING -> new KeyChange.StringValue(key, head.payload(), head.deadlineMillis());
+            case CHUNKED_STRING -> new KeyChange.StringValue(key, takeLongValue(head.payload()), head.deadlineMillis());
             case INLINE_HASH, PAGED_HASH ->
                 new KeyChange.HashFields(
                         key,
@@ -112,7 +119,8 @@ public final class ChangeDecoder {
                                 .map(field -> field.kind() == Field.Kind.REFERENCE
                                         ? Field.createValue(field.name(), takeLongValue(field.value()))
                                         : field)
-                                .toList());
+                                .toList(),
+                        head.deadlineMillis());
         };
     }
 

@@ -107,6 +107,11 @@ public final class ShardReplica {
         return rows != null && rows.cache().mayHaveFormat1Rows();
     }
 
+    /** Requires that the replica is not damaged. */
+    public ExpiryCursor getExpiryCursor() {
+        return getRows().cache().getExpiryCursor();
+    }
+
     /** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
         if (write.sequence() <= appendedSequence) {
@@ -167,6 +172,7 @@ public final class ShardReplica {
         discardCount++;
         if (rows != null && appendedSequence > committedSequence) {
             rows.tail().removeWritesAfter(committedSequence);
+            getExpiryCursor().resetBound();
         }
         appendedSequence = committedSequence;
     }
