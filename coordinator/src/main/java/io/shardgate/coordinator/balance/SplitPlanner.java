@@ -33,7 +33,7 @@ record SplitPlanner(ClusterState state, BalanceModel model, long nowMillis) {
         List<GroupEstimate> groups = model.sortGroups(group -> -group.weightBytes);
         int shardCount = groups.stream().mapToInt(group -> group.shards.size()).sum();
         long minSizeBytes = shardCount < MIN_SHARDS_PER_GROUP * groups.size() ? SMALL_SHARD_BYTES : MAX_SHARD_BYTES;
-        if (shardCount < groups.size()) {
+        if (shardCount < groups.size() && state.getShards().size() < state.getGroups().size()) {
             return groups.stream().flatMap(group -> findLargestShard(group, _ -> true).stream())
                 .limit((long) groups.size() - shardCount)
                 .map(shard -> new PlannedSplit(shard, shardCount + " shards cannot fill " + groups.size() + " groups"));

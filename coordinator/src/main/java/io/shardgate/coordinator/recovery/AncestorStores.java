@@ -9,8 +9,7 @@ import io.shardgate.core.message.RecoveryMessage.StoreView;
 
 /** A store of an ancestor has a prefix of a child's history, so a forced recovery counts it as a copy of that child. */
 final class AncestorStores {
-    /** No store has this move ID, so the holder answers a fetch with its best store of an ancestor. */
-    private static final long NO_MOVE_ID = Long.MIN_VALUE;
+    
 
     private AncestorStores() {}
 
@@ -27,7 +26,7 @@ final class AncestorStores {
             .filter(view -> view.sequence() >= 0 && isContinuedBy(store, view))
             .findFirst()
             .map(view -> new StoreView(shardId, 0, Math.max(view.sequence(), store.sequence()), store.committedSequence(), true, 0))
-            .orElseGet(() -> new StoreView(shardId, NO_MOVE_ID, store.committedSequence(), store.committedSequence(), false, 0));
+            .orElseGet(() -> new StoreView(shardId, StoreView.RELATED_STORE_MOVE_ID, store.committedSequence(), store.committedSequence(), false, 0));
     }
 
     private static boolean isContinuedBy(StoreView store, ShardView view) {

@@ -197,6 +197,8 @@ final class HoldingsReporter {
         StoreId storeId = replica.getStoreId();
         // A clone may lack writes of its parent, whose own store stands for the child until the split takes effect.
 boolean isClone = storeId.isClone() && data.state().findShardOf(storeId) == null && data.state().getCommitIndex() > 0;
+if (data.state().getChildStores().isCopyOfParent(replica)) {
+return new StoreView(ShardIds.getParentId(storeId.shardId()), StoreView.RELATED_STORE_MOVE_ID, replica.getCommittedSequence(), replica.getCommittedSequence(), false, 0); }
 long loggedSequence = isClone ? -1 : projection.getLoggedSequence(storeId); LogProjection.MovedStore moved = isClone ? null : projection.findMovedStore(storeId);
         return new StoreView(
                 storeId.shardId(),

@@ -99,12 +99,12 @@ final class StoreExports {
         });
     }
 
-    /** A forced recovery may continue a child from the store of an ancestor. */
+    /** A forced recovery may continue a child from the store of an ancestor, and a parent from its clone. */
 private @Nullable ShardReplica findSource(StoreRequest request) {
  ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
  if (request.recoveryTerm() != StoreRequest.ANY_HISTORY || (replica != null && replica.getCommittedSequence() >= request.minSequence())) { return replica; }
  int parentId = ShardIds.getParentId(request.shardId());
- return data.replicas().listReplicas().stream().filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId))
+ return data.replicas().listReplicas().stream().filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId) || (data.state().getChildStores().isCopyOfParent(other) && ShardIds.containsShard(ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
    .max(Comparator.comparingLong(ShardReplica::getCommittedSequence)).orElse(null);
 }
 

@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.commands.ShardTrim;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.shard.StoreView;
@@ -44,7 +45,7 @@ final class TrimScheduler {
                 shard.markTrimmed();
                 isRunning = false;
             } else {
-                if (changes.isPresent() && isWritable.getAsBoolean() && !locks.isShardLocked(shardId)) { appender.logChanges(shard, changes.get()); }
+                if (changes.isPresent() && isWritable.getAsBoolean() && !locks.isShardLocked(shardId)) { RestartSkips.appendSkipIfDue(appender.primary(), shard); appender.logChanges(shard, changes.get()); }
                 context.environment().scheduleTask(STEP_INTERVAL_NANOS, () -> runStep(shard, isWritable));
             }
             view.closeView();

@@ -237,7 +237,7 @@ if (RowTables.hasFields(key)) {
         }
         ByteBuffer record = TailChange.applyChanges(storedRecord, changes);
         cache.putRecord(replicaId, key.bytes(), key.hash(), record);
-        // Rewriting a page of a hash that was deleted meanwhile would restore that page in this store only.
+        // Rewriting a page or head that was discarded meanwhile would restore it in this store only.
         if (record != null
                 && RowTables.hasFields(key.bytes())
                 && new FieldRecord(record).isRewriteDue()
@@ -249,9 +249,7 @@ if (RowTables.hasFields(key)) {
 
     /** Nothing reads the range again, but an active player's hash tag would keep its records cached, so most are removed. */
     private void applyDiscard(TailChange discard) {
-        if (discard.key[0] == RowTables.PAGES) {
-            lastPageDiscardSequence = discard.sequence;
-            dueRewriteKeys.clear();
+        if (RowTables.hasFields(discard.key)) { lastPageDiscardSequence = discard.sequence; dueRewriteKeys.clear(); } if (discard.key[0] == RowTables.PAGES) {
             removePages(discard.key, 1);
         } else if (discard.key[0] == RowTables.CHUNKS) {
             int chunkIndex = 0;

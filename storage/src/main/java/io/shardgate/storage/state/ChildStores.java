@@ -1,5 +1,6 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.log.ReplicatedLog;
 import java.util.List;
 import io.shardgate.storage.log.ControlEntry;
@@ -50,7 +51,12 @@ public final class ChildStores {
         return cloning != null && isCloning(storeIds.getFirst()) && cloning.isCurrent() && cloning.isReady();
     }
 
-    /** Returns the first log index that must stay, also for a restart. */
+    /** Returns whether {@code replica} is a clone whose split has not taken effect, so that it has only its parent's writes. */
+public boolean isCopyOfParent(ShardReplica replica) {
+ ShardState parent = replica.getStoreId().isClone() ? state.findShard(ShardIds.getParentId(replica.getStoreId().shardId())) : null;
+ return parent != null && parent.getPhase().hasStore() && replica.getCommittedSequence() <= parent.getSequence() && !parent.isSequenceSkipped(replica.getCommittedSequence()); }
+
+/** Returns the first log index that must stay, also for a restart. */
     public long getRetainedIndex() { return cloning == null ? Long.MAX_VALUE : cloning.getRetainedIndex(); }
 
     /** A failed cloning ends only here, so that it is repeated at most once in a tick. */
