@@ -123,7 +123,11 @@ final class DataCommands {
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }
-            collector.addResult(partIndex, result);
+            if (SessionReplies.revealsNewerState(session, result, result.reply())) {
+                router.announceFloor(result.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
+            } else {
+                collector.addResult(partIndex, result);
+            }
         });
     }
 

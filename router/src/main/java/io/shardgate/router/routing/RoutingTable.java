@@ -113,7 +113,7 @@ private boolean haveSplitsChanged;
         return checksums.listChecksums();
     }
 
-    public int getShardCount() { return shards.length + splitShardIds.size();
+    public int getShardCount() { return shards.length;
     }
 
     public Shard getShard(int shardId) {
