@@ -162,6 +162,8 @@ def run_local(arguments: argparse.Namespace) -> int:
             partial(UpgradeDriver, arguments.launcher) if arguments.upgrade_from else DRIVERS[arguments.faults]
         )
         driver = create_driver(cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
+        if arguments.splits:
+            driver.start_splits(arguments.seed, arguments.splits)
         create_workload = RecoveryWorkload if isinstance(driver, RecoveryDriver) else Workload
         asyncio.run(record_load(settings, history_path, driver.wait_for_recovery, create_workload))
         (output_directory / "status.json").write_text(cluster.run_command("status").stdout)

@@ -251,7 +251,7 @@ private boolean startSplits(Stream<SplitPlanner.PlannedSplit> splits) {
  boolean hasStarted = false;
  for (SplitPlanner.PlannedSplit split : splits.toList()) {
   Shard shard = split.shard();
-  if (state.getRecord().isBalancerEnabled() && state.getRecord().isSplitEnabled() && !state.shardPins.isPinned(shard.id) && tracker.splits.tryStartAutomaticSplit(shard)) {
+  if (state.getRecord().isBalancerEnabled() && state.getRecord().isSplitEnabled() && !state.shardPins.isPinned(shard.id) && !wouldMoveAgain(shard.id, shard.getRoute().groupId()) && tracker.splits.tryStartAutomaticSplit(shard)) {
    LOGGER.info("shardId={} needs a split: {}", shard.id, split.reason());
    hasStarted = true;
   }

@@ -84,7 +84,6 @@ public record Splitting(@Tag(1) int shardId) implements Operation {}
 
     private final MetadataWriter writer;
     private final SequencedMap<Long, RequestRecord> recordsByRequestId = new LinkedHashMap<>();
-    private final long sequenceAtElection;
     private long lastSequence;
 
     public RequestLog(MetadataWriter writer, List<RequestRecord> storedRecords) {
@@ -95,7 +94,6 @@ public record Splitting(@Tag(1) int shardId) implements Operation {}
                     recordsByRequestId.put(stored.requestId(), stored);
                     lastSequence = stored.sequence();
                 });
-        sequenceAtElection = lastSequence;
     }
 
     public @Nullable AdminResult findResult(long requestId) {
@@ -121,11 +119,6 @@ public record Splitting(@Tag(1) int shardId) implements Operation {}
                         .values()
                         .stream()
                         .anyMatch(recordCount -> recordCount >= MAX_RECORD_COUNT);
-    }
-
-    public boolean wasStartedBeforeElection(long requestId) {
-        RequestRecord stored = recordsByRequestId.get(requestId);
-        return stored != null && stored.sequence() <= sequenceAtElection;
     }
 
     /** Returns the recent operations of {@code type}, newest first. */
