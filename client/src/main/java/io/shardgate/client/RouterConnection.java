@@ -32,7 +32,8 @@ final class RouterConnection extends RespConnection {
 
     private long fragmentBytes;
     private int pendingCount;
-    private boolean isReady; private boolean isEarlierRelease;
+    private boolean isReady;
+    private boolean hasRepeatedHandshake;
     private boolean isDraining;
     private boolean wasLastCallRefused;
     private boolean hasOwnReply;
@@ -137,7 +138,7 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "SPLITS", "CLIENT", dispatcher.clientName);
+        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName, "TRANSACTIONS", "SPLITS");
     }
 
     @Override
@@ -183,15 +184,17 @@ final class RouterConnection extends RespConnection {
         }
     }
 
-    /** A router of release 0.2.0 refuses the later options, and its cluster needs none of them. */
-private void handleConnectionError(String errorText) {
- if (!isReady && !isEarlierRelease && errorText.startsWith("ERR syntax error")) {
-  isEarlierRelease = true;
-  sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
- } else { closeConnection(errorText); }
-}
+    /** A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while that router runs. */
+    private void handleConnectionError(String errorText) {
+        if (!isReady && !hasRepeatedHandshake && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
+            hasRepeatedHandshake = true;
+            sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+        } else {
+            closeConnection(errorText);
+        }
+    }
 
-private void recordReply(@Nullable String errorText) {
+    private void recordReply(@Nullable String errorText) {
         boolean isRefused =
                 errorText != null && RetryPolicy.isRetryable(ShardgateException.parseErrorCode(errorText), false, true);
         if (isRefused) {

@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.commands.keyspace.LastDeletions;
 import java.nio.ByteBuffer;
 import io.shardgate.core.row.RowChange;
@@ -26,7 +27,7 @@ public final class ShardTrim {
     private static final byte[] END = {};
 
     /** In key order. */
-    private static final byte[] TABLES = {RowTables.PAGES, RowTables.DELETIONS, RowTables.DEADLINES, RowTables.HEADS, RowTables.CHUNKS, RowTables.PERMANENT_REQUESTS};
+    private static final byte[] TABLES = {RowTables.PAGES, RowTables.DELETIONS, RowTables.DEADLINES, RowTables.HEADS, RowTables.CHUNKS, RowTables.PERMANENT_REQUESTS, RowTables.TRANSACTIONS};
 
     /** The table, the creating sequence and the tag prefix. */
     private static final int OBJECT_PREFIX_BYTES = 1 + Long.BYTES + Integer.BYTES;
@@ -70,7 +71,8 @@ private final RecordReader reader;
         return switch (cursor[0]) {
             case RowTables.PAGES, RowTables.CHUNKS -> trimObject(cursor);
             case RowTables.PERMANENT_REQUESTS -> trimRows(cursor, (_, row) -> RequestRecord.hasHashTag(row) && !slots.containsSlot(Slots.computeTagSlot(RequestRecord.readHashTag(row))));
-            case RowTables.DEADLINES -> trimRows(cursor, (key, _) -> !slots.containsSlot(ScanCursors.getSlot(ByteBuffer.wrap(key).getLong(EXPIRY_POSITION_OFFSET))));
+            case RowTables.TRANSACTIONS -> trimRows(cursor, (key, _) -> TransactionRows.isForeign(key, slots));
+case RowTables.DEADLINES -> trimRows(cursor, (key, _) -> !slots.containsSlot(ScanCursors.getSlot(ByteBuffer.wrap(key).getLong(EXPIRY_POSITION_OFFSET))));
 default -> {
                 discardForeignSlots(cursor[0]);
                 yield null;

@@ -22,10 +22,11 @@ import java.util.List;
 public final class TagContent {
     private TagContent() {}
 
-    /** Returns the whole value of each key. */
+    /** Returns the whole value of each key, without the writes of unresolved intents. */
     public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
         List<KeyChange> values = new ArrayList<>();
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
+        keyspace.ignoreLocksAfter(0);
         KeyScan.scanKeys(
                 keyspace,
                 RowKeys.computeTagPosition(hashTag, false),

@@ -51,6 +51,7 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
+import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
@@ -201,8 +202,8 @@ final class ElectedCoordinator {
                 reachability.addRouter(sender, request.routerId());
                 outages.addRouter(sender, request.maxFormatLevel());
             }
-            case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
-case HandoffNotice notice -> tracker.relayHandoff(notice);
+            case HandoffNotice notice -> tracker.relayHandoff(notice); case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
+            case TransactionReport report -> statusBuilder.handleTransactionReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))

@@ -188,6 +188,11 @@ public SessionToken dropAncestorsIfMissing(int shardId) {
         return merged.dropAncestorsOfMissingEntries(this, getEntriesEnd()).dropAncestorsOfMissingEntries(other, other.getEntriesEnd());
     }
 
+    /** Returns this token without the entries of shards other than {@code shardId}. */
+    public SessionToken retainEntry(int shardId) {
+        return createEmpty(getClusterId()).raiseEntry(shardId, getSequence(shardId));
+    }
+
     /** Returns at most {@link #MAX_TEXT_LENGTH} URL-safe ASCII bytes. */
     public byte[] encodeText() {
         return ENCODER.encode(bytes);

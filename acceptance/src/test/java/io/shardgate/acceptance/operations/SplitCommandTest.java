@@ -9,6 +9,7 @@ import io.shardgate.acceptance.faults.BackgroundLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
 import static org.awaitility.Awaitility.await;
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +43,5 @@ class SplitCommandTest {
         try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 2)) {
             cluster.runCommand("backup", "restore", "--from", url).assertSuccess();
             assertThat(cluster.getStatus().get("shards").findValues("id")).map(JsonNode::asInt).containsExactly(16_384, 81_920, 98_304);
-            try (Jedis jedis = cluster.connectJedis(0)) { assertThat(jedis.mget(KEYS)).containsExactly(KEYS); }
-        }
-    }
+            await().atMost(WAIT_TIMEOUT).ignoreExceptions().untilAsserted(() -> { try (Jedis jedis = cluster.connectJedis(0)) { assertThat(jedis.mget(KEYS)).containsExactly(KEYS); } }); } }
 }

@@ -172,6 +172,7 @@ final class RequestPathCodecs {
         writeLong(output, 6, hints.moveTargetGroupId());
         writeLong(output, 7, hints.commitIndex());
         writeEnd(output, 5);
+        writeLong(output, 6, reply.transactionSequence());
         writeEnd(output, DATA_REPLY);
     }
 
@@ -191,7 +192,9 @@ final class RequestPathCodecs {
                 readInt(input, 5),
                 readInt(input, 6),
                 readLong(input, 7));
-        return readEnd(input, 5) ? new DataReply(callId, reply, sequence, isDuplicate, hints) : null;
+        return readEnd(input, 5)
+                ? new DataReply(callId, reply, sequence, isDuplicate, hints, readLong(input, 6))
+                : null;
     }
 
     private static void writeAppend(ByteBuf output, Append append) {

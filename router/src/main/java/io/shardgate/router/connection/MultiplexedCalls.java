@@ -10,6 +10,7 @@ import static io.shardgate.protocol.admission.AdmissionLimits.BULK_WINDOW_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.CONNECTION_WINDOW_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
 
+import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -74,7 +75,8 @@ final class MultiplexedCalls {
     private final Set<Integer> announcedShardIds = new HashSet<>(); private int announcedPoolCount = 1;
     private boolean isFragmenting;
     private boolean hasDeadlines;
-    private boolean supportsPools; private boolean supportsSplits;
+    private boolean supportsPools;
+    private boolean supportsTransactions; private boolean supportsSplits;
 
     /** When a call last began to arrive, was complete, or had its progress reported. */
     private long uploadStartNanos;
@@ -101,7 +103,8 @@ final class MultiplexedCalls {
     void enableOptions(MultiplexOptions options) {
         isFragmenting |= options.isFragmenting();
         hasDeadlines |= options.hasDeadlines();
-        supportsPools |= options.supportsPools(); supportsSplits |= options.supportsSplits();
+        supportsPools |= options.supportsPools();
+        supportsTransactions |= options.supportsTransactions(); supportsSplits |= options.supportsSplits();
         uploadStartNanos = router.getEnvironment().getNanoTime();
     }
 
@@ -373,7 +376,11 @@ private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
             if (result.status() == CallResult.Status.SPLIT) { admitCall(arrival, PoolRefresher.Outcome.NOT_REFRESHED); } else if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                announceShard(result.shardId()); writeReply(callId, computeEntry(result, tokenSequence), reply);
+                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence); announceShard(result.shardId());
+                writeReply(
+                        callId,
+                        CallSequences.encodeSequence(computeEntry(result, tokenSequence), dropsEntries),
+                        reply);
             }
             progressListener.run();
         }

@@ -18,7 +18,7 @@ final class SessionReplies {
         SessionToken newToken = token;
         for (CallResult result : results) {
  if (result.sequence() != NO_SEQUENCE) { newToken = newToken.raiseEntry(result.shardId(), result.computeTokenEntry(token.getInheritedSequence(result.shardId()))); } }
-        byte[] text = newToken.encodeText();
+        for (CallResult result : results) { if (result.sequence() != NO_SEQUENCE && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) { newToken = newToken.retainEntry(result.shardId()); } } byte[] text = newToken.encodeText();
         return new RespWriter(text.length + 32)
                 .writeArrayHeader(2)
                 .writeBulkString(text)
@@ -27,14 +27,15 @@ final class SessionReplies {
 
     /** Returns whether a node's {@code reply} is an error that may reveal a state which the session's token does not cover. */
     static boolean revealsNewerState(@Nullable SessionOptions session, CallResult result, byte[] reply) {
-        if (session == null || reply[0] != '-') {
+        if (session == null || reply[0] != '-' || result.sequence() == NO_SEQUENCE) {
             return false;
         }
         long entry = session.token().getInheritedSequence(result.shardId());
+        boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
+        boolean dropsEntries = result.dropsOtherEntries(entry)
+                && !session.token().retainEntry(result.shardId()).equals(session.token());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
-        return entry != NO_SEQUENCE
-                && result.computeTokenEntry(entry) > entry
-                && RequestIds.findTimeRefusal(reply) == null;
+        return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }
 
     /** Appends the session's new token to an {@code error} that {@link #revealsNewerState}. */
@@ -42,7 +43,9 @@ final class SessionReplies {
         if (session == null || !revealsNewerState(session, result, error)) {
             return error;
         }
-        SessionToken token = session.token().raiseEntry(result.shardId(), result.sequence());
+        long entry = session.token().getInheritedSequence(result.shardId());
+        SessionToken token = session.token().raiseEntry(result.shardId(), result.computeTokenEntry(entry));
+        token = result.dropsOtherEntries(entry) ? token.retainEntry(result.shardId()) : token;
         return new RespWriter()
                 .writeEncoded(error, 0, error.length - 2)
                 .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))

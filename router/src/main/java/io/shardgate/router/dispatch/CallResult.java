@@ -11,15 +11,18 @@ import io.shardgate.protocol.RespWriter;
  *
  * @param reply one RESP3 value, possibly an error
  * @param sequence the shard sequence that the reply reflects, or {@code NO_SEQUENCE} if no node answered
+ * @param transactionSequence see {@link io.shardgate.core.message.DataMessage.DataReply}
  * @param shardId the shard under which a session records {@code sequence}, which a split may have changed since the request
  */
-public record CallResult(Status status, byte[] reply, long sequence, int shardId) { 
-public CallResult(Status status, byte[] reply, long sequence) { this(status, reply, sequence, ShardIds.NO_SHARD); }
+public record CallResult(Status status, byte[] reply, long sequence, long transactionSequence, int shardId) {
+    /** The {@code transactionSequence} of the result of a transaction on several slots. */
+    private static final long OWN_TRANSACTION = Long.MAX_VALUE;
 
-public enum Status {
-/** A read of several slots was not executed, because its shard was split. Its command must be planned again. */
-SPLIT,
+    public CallResult(Status status, byte[] reply, long sequence) {
+        this(status, reply, sequence, 0, ShardIds.NO_SHARD);
+    }
 
+    public enum Status {
         /** The command ran after the request reached this router. */
         EXECUTED,
         /** The reply is the stored one of an attempt that may be older than this request. */
@@ -29,6 +32,8 @@ SPLIT,
         /** The write may have been applied, or may be applied later. */
         TIMEOUT,
         BADTOKEN,
+/** A read of several slots was not executed, because its shard was split. Its command must be planned again. */
+SPLIT,
         /** Not applied, now or later. A retry helps only after space was freed. */
         NOSPACE,
         /** An ordered request was not applied, now or later, because its shard is down or its slot has an unresolved write. */
@@ -48,8 +53,12 @@ SPLIT,
 
     public static final CallResult SPLIT = new CallResult(Status.SPLIT, RespWriter.encodeError("TRYAGAIN the shard was split"), NO_SEQUENCE);
 
-public static final CallResult REPLY_TOO_LARGE =
-            new CallResult(Status.EXECUTED, RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR), NO_SEQUENCE);
+public static final CallResult REPLY_TOO_LARGE = createCommandError(Limits.REPLY_TOO_LARGE_ERROR);
+
+    /** Returns an error that the command itself causes, and no fault. */
+    public static CallResult createCommandError(String errorText) {
+        return new CallResult(Status.EXECUTED, RespWriter.encodeError(errorText), NO_SEQUENCE);
+    }
 
     /** Returns an error whose prefix is the name of {@code status}. */
     public static CallResult createError(Status status, String description) {
@@ -70,5 +79,23 @@ public static final CallResult REPLY_TOO_LARGE =
             return NO_SEQUENCE;
         }
         return Math.max(sequence, tokenSequence);
+    }
+
+    /**
+     * Returns whether the session must drop its entries of all other shards. The reply may be its first sight of a transaction, whose other
+     * parts those entries may precede.
+     */
+    public boolean dropsOtherEntries(long tokenSequence) {
+        return sequence != NO_SEQUENCE
+                && (transactionSequence == OWN_TRANSACTION
+                        || (transactionSequence > 0 && tokenSequence < Math.min(sequence, transactionSequence)));
+    }
+
+    public CallResult withReply(byte[] newReply) {
+        return new CallResult(status, newReply, sequence, transactionSequence, shardId); }
+
+    /** Returns this result of a home as that of its whole transaction. */
+    public CallResult asTransactionResult() {
+        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId);
     }
 }

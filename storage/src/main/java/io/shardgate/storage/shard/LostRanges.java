@@ -40,6 +40,11 @@ for (int i = ranges.size() - 1;
     }
 
     @Override
+    public boolean isWriteLost(long sequence) {
+        return isSequenceLost(ranges, sequence);
+    }
+
+    @Override
     public boolean hasLossAfter(long sequence) {
         return !ranges.isEmpty()
                 && ranges.stream()

@@ -33,6 +33,7 @@ final class ReplicaCache {
     private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
     private final ExpiryCursor expiryCursor;
+    private final TransactionTable transactions;
     /** Learns the key of each head or page that a command or an applied write did not find in the cache. */
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
@@ -48,7 +49,13 @@ final class ReplicaCache {
     private long lastPageDiscardSequence;
     private boolean mayHaveFormat1Rows; private @Nullable SlotRange cachedSlots;
 
-    ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, Consumer<byte[]> missListener) {
+    ReplicaCache(
+            RecordCache cache,
+            int replicaId,
+            OpenedStore store,
+            TransactionTable transactions,
+            Consumer<byte[]> missListener) {
+        this.transactions = transactions;
         this.cache = cache;
         this.replicaId = replicaId;
         this.prefetcher = cache.createPrefetcher();
@@ -75,6 +82,10 @@ int getReplicaId() {
         return requestIds;
     }
 
+    TransactionTable getTransactions() {
+        return transactions;
+    }
+
     boolean mayHaveFormat1Rows() {
         return mayHaveFormat1Rows;
     }
@@ -83,6 +94,9 @@ int getReplicaId() {
     @SuppressWarnings("ReferenceEquality")
     @Nullable
     ByteBuffer findRecord(byte[] key, long keyHash, boolean isUse) {
+        if (key[0] == RowTables.TRANSACTIONS) {
+            return transactions.findRecord(key, keyHash);
+        }
         ByteBuffer record = cache.findRecord(replicaId, key, keyHash, isUse);
         if (record != RecordCache.NOT_CACHED || key[0] != RowTables.HEADS) {
             return record;
@@ -123,6 +137,8 @@ int getReplicaId() {
                 expiryCursor.lowerBound(next.key);
             } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
                 mayHaveFormat1Rows = true;
+            } else if (table == RowTables.TRANSACTIONS) {
+                transactions.recordChange(next.change, write.sequence);
             }
         }
     }
@@ -155,6 +171,8 @@ if (RowTables.hasFields(key)) {
         }
         if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
             applyDiscard(next);
+        } else if (key[0] == RowTables.TRANSACTIONS) {
+            transactions.applyChange(change);
         } else if (HeadFilter.isFilterKey(key)) {
             ByteBuffer filter = findPresentRecord(key, false);
             if (filter != null) {

@@ -112,6 +112,11 @@ public final class ShardReplica {
         return getRows().cache().getExpiryCursor();
     }
 
+    /** Requires that the replica is not damaged. */
+    public TransactionTable getTransactions() {
+        return getRows().cache().getTransactions();
+    }
+
     /** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
         if (write.sequence() <= appendedSequence) {
