@@ -64,6 +64,7 @@ import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.TimingMessage.TimingReport;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.LogPosition;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -285,16 +286,18 @@ final class ElectedCoordinator {
         admission.repairCluster(node);
         Group group = admission.admitNode(node);
         boolean needsShardReports = false;
+        LogPosition shardBase = null;
         if (group != null) {
             formatLevels.handleMemberHeartbeat(node);
             poolReplicator.handleMemberHeartbeat(group, node);
             supervisors.getSupervisor(group).handleHeartbeat(node);
             if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);
+                shardBase = group.getShardBase();
                 recoveries.appointmentRepair.handlePrimaryHeartbeat(group, node);
             }
         }
-        registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds());
+        registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds(), shardBase);
     }
 
     private void handleAlert(Peer sender, PrimaryAlert alert) {

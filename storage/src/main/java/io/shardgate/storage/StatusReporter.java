@@ -7,6 +7,7 @@ import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.storage.move.MoveManager;
@@ -15,8 +16,10 @@ import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,11 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a node's state to the coordinator and in gauges, and a follower's read load to its primary. */
 final class StatusReporter {
+    /** A coordinator of an earlier release would take partial shard reports for complete ones. */
+    private static final int PARTIAL_REPORT_FORMAT_LEVEL = 4;
+
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
     private final Map<Integer, Long> reportedReadCounts = new HashMap<>();
     private final Map<Integer, Long> reportedScannedKeyCounts = new HashMap<>();
+    private @Nullable LogPosition shardBase;
 
     StatusReporter(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
@@ -68,6 +75,10 @@ final class StatusReporter {
                 () -> data.log().getBudget().getFollowerPinBytes());
     }
 
+    void setShardBase(@Nullable LogPosition shardBase) {
+        this.shardBase = shardBase;
+    }
+
     /** {@code moves} is present on a serving primary, which alone has shard reports. */
     Heartbeat createHeartbeat(
             boolean includesShards,
@@ -77,6 +88,12 @@ final class StatusReporter {
             boolean isLagging) {
         LocalMember member = data.member();
         Role role = roles.getRole();
+        long shardBaseIndex = shardBase != null
+                        && shardBase.term() == member.getTerm()
+                        && data.state().getFormatLevel() >= PARTIAL_REPORT_FORMAT_LEVEL
+                        && includesShards
+                ? shardBase.index()
+                : 0;
         return new Heartbeat(
                 member.getNodeId(),
                 context.settings().address(),
@@ -97,7 +114,7 @@ final class StatusReporter {
                 role instanceof Follower follower && follower.isPrimaryDisconnected(),
                 role instanceof Primary primary ? primary.getCommitStallNanos() / MILLISECOND : 0,
                 isShuttingDown,
-                includesShards && moves != null ? listShardReports(moves) : null,
+                includesShards && moves != null ? listShardReports(moves, shardBaseIndex) : null,
                 member.getDiskId(),
                 member.getJoinListVersion(),
                 member.getMinListVersion(),
@@ -117,7 +134,8 @@ final class StatusReporter {
                 member.isLogVerified(),
                 true,
                 member.getContinuity().getContinuityId(),
-                member.getContinuity().findMissingLogEnd());
+                member.getContinuity().findMissingLogEnd(),
+                shardBaseIndex);
     }
 
     void reportReadLoad() {
@@ -148,9 +166,15 @@ final class StatusReporter {
                 .toList();
     }
 
-    private List<ShardReport> listShardReports(MoveManager moves) {
+    private List<ShardReport> listShardReports(MoveManager moves, long baseIndex) {
         List<ShardReport> reports = new ArrayList<>();
-        for (ShardState shard : data.state().listShards()) {
+        GroupState state = data.state();
+        for (ShardState shard :
+                state.getLastRemovalIndex() > baseIndex ? state.listKnownShards() : state.listShards()) {
+            boolean hasChanged = shard.getChangeIndex() > baseIndex;
+            if (!hasChanged && shard.getPhase() == ShardPhase.ABSENT) {
+                continue;
+            }
             reports.add(new ShardReport(
                     shard.getRoute(),
                     shard.getPhase().isOwner(),
@@ -160,9 +184,9 @@ final class StatusReporter {
                     shard.getPhase().hasStore() ? shard.getReplica().getSizeBytes() : 0,
                     shard.getReadCount(),
                     shard.getWriteCount(),
-                    moves.findProgress(shard),
+                    hasChanged || shard.getPhase().isMoveSource() ? moves.findProgress(shard) : null,
                     shard.getScannedKeyCount(),
-                    shard.getLostRanges(), shard.isTrimPending()));
+                    hasChanged ? shard.getLostRanges() : List.of(), shard.isTrimPending()));
         }
         return reports;
     }

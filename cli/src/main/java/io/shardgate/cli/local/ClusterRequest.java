@@ -63,7 +63,8 @@ record ClusterRequest(
                     layout.shardCount(),
                     basePort,
                     layout.placement(),
-                    layout.pools());
+                    layout.pools(),
+                    layout.addedGroups());
         }
         if (isRunning) {
             settings.forEach((name, value) -> {

@@ -46,7 +46,7 @@ public sealed interface ControlMessage extends Message {
      * @param maxFormatLevel the newest level that the process supports
      * @param appliedIndex every entry up to it is committed and applied to its store
      * @param isLagging the verdict of the last {@link HeartbeatAck}, which a newly elected coordinator starts from
-     * @param location the zone and region of the process
+     * @param location the host, zone and region of the process
      * @param pools the member's committed catalog; present once a second
      * @param isLogVerified as {@link FenceReply#isVerified}. {@code isVerified} implies it, and also needs every store
      * @param excludesBlankFollowers false only for an earlier release
@@ -54,6 +54,7 @@ public sealed interface ControlMessage extends Message {
      *     had made durable; 0 from an earlier release
      * @param missingLogEnd an entry that an earlier process had made durable, and that the log did not reach at the
      *     start; absent once the log is verified
+     * @param shardBaseIndex if positive, {@code shards} omits the former shards, ended moves and lost ranges that no later entry has changed
      */
     @Tag(70)
     record Heartbeat(
@@ -96,7 +97,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(28) boolean isLogVerified,
             @Tag(29) boolean excludesBlankFollowers,
             @Tag(66) long continuityId,
-            @Tag(67) @Nullable LogPosition missingLogEnd)
+            @Tag(67) @Nullable LogPosition missingLogEnd,
+            @Tag(140) long shardBaseIndex)
             implements ControlMessage {}
 
     /**
@@ -133,13 +135,15 @@ public sealed interface ControlMessage extends Message {
      * coordinator again, so the coordinator acknowledges a heartbeat at least every 700 ms.
      *
      * @param contestedShardIds the shards that two groups claim, and that no node may serve; null keeps the node's list
+     * @param shardBase to a primary, its term and the highest {@link Heartbeat#shardBaseIndex} that this coordinator accepts
      */
     @Tag(72)
     record HeartbeatAck(
             @Tag(1) boolean needsShardReports,
             @Tag(10) boolean isLagging,
             @Tag(11) @Nullable ClockReading clock,
-            @Tag(60) @Nullable List<Integer> contestedShardIds)
+            @Tag(60) @Nullable List<Integer> contestedShardIds,
+            @Tag(70) @Nullable LogPosition shardBase)
             implements ControlMessage {}
 
     /** Tells a process that asks to join which version of the member list its heartbeats must name. */
@@ -393,5 +397,7 @@ record SplitReply(@Tag(1) ShardRoute route, @Tag(2) long incarnation, @Tag(3) bo
             @Tag(10) long scannedKeyCount,
             @Tag(11) List<SequenceRange> lostRanges, @Tag(20) boolean isTrimPending) {
 public ShardReport(ShardRoute route, boolean isServed, boolean isImporting, long highestMoveId, long sequence, long sizeBytes, long readCount, long writeCount, @Nullable MoveProgress move, long scannedKeyCount, List<SequenceRange> lostRanges) {
-this(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, lostRanges, false); } }
+this(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, lostRanges, false); }
+
+public ShardReport withLostRanges(List<SequenceRange> ranges) { return new ShardReport(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, ranges, isTrimPending); } }
 }

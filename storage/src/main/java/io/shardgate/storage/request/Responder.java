@@ -90,7 +90,7 @@ final class Responder {
         ShardState shard = findShardOrAncestor(call.request.shardId()); Role role = roles.getRole();
         ShardRoute shardRoute = null;
         GroupRoute groupRoute = null;
-        if (call.request.clusterId() == data.member().getClusterId()) {
+        if (call.request.clusterId() == data.member().getClusterId() && needsRoutes(call, reason, shard)) {
             groupRoute = role == null ? null : role.getRoute();
             // A route older than the router's would only displace this group's roles.
             if (shard != null && shard.getRoute().generation() >= call.request.generation()) {
@@ -103,12 +103,18 @@ final class Responder {
         removeDuplicates(call).forEach(writeSubmitter);
     }
 
-    /** A forced recovery may have undone the split that a router has seen. */
-private @Nullable ShardState findShardOrAncestor(int shardId) {
- ShardState shard = data.state().findShard(shardId);
- return shard != null || ShardIds.isRoot(shardId) ? shard : findShardOrAncestor(ShardIds.getParentId(shardId)); }
+    /** Encoding the routes costs more than a cached read, so shedding load with them would add to the overload. */
+    private boolean needsRoutes(StorageRequest call, RefusalReason reason, @Nullable ShardState shard) {
+        boolean isLoadRefusal = reason == RefusalReason.OVERLOADED
+                || reason == RefusalReason.EXPIRED
+                || reason == RefusalReason.DISK_BUSY;
+        return !isLoadRefusal
+                || shard == null
+                || shard.getRoute().generation() != call.request.generation()
+                || data.member().getTerm() != call.request.term();
+    }
 
-private List<StorageRequest> removeDuplicates(StorageRequest call) {
+    private List<StorageRequest> removeDuplicates(StorageRequest call) {
         return call.isWrite() ? duplicateWrites.removeOriginal(call) : List.of();
     }
 
@@ -138,4 +144,9 @@ private List<StorageRequest> removeDuplicates(StorageRequest call) {
                 plan == null ? -1 : plan.target().groupId(),
                 roles.findServingPrimary() == null ? 0 : data.state().getCommitIndex());
     }
+
+/** A forced recovery may have undone the split that a router has seen. */
+private @Nullable ShardState findShardOrAncestor(int shardId) {
+ ShardState shard = data.state().findShard(shardId);
+ return shard != null || ShardIds.isRoot(shardId) ? shard : findShardOrAncestor(ShardIds.getParentId(shardId)); }
 }
