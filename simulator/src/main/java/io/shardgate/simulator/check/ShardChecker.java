@@ -6,6 +6,7 @@ import java.util.function.IntPredicate;
 import static io.shardgate.simulator.runtime.ValueFormatter.formatValue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
@@ -21,7 +22,9 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardChecker implements NetworkObserver, DiskObserver {
     /** A router sends requests with this ID only to learn routes, and ignores their replies. */
     private static final long PROBE_CALL_ID = 0;
+
+    /** Its store stays at sequence 0 while it receives the rows of an archive. */
+    private record Download(Host host, int shardId) {}
 
     private record CallKey(long connectionId, long callId) {}
 
@@ -53,6 +59,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         long shownSequence;
     }
 
+    private final Set<Download> downloads = new HashSet<>();
     private final Map<CallKey, Call> calls = new HashMap<>();
     private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>(); private boolean hasChildren;
 
@@ -83,6 +90,9 @@ public long getMaxShownSequence(IntPredicate isIncluded) {
 
     @Override
     public void handleDelivery(Envelope envelope) {
+        if (envelope.message() instanceof DownloadRequest download) {
+            download.shardIds().forEach(shardId -> downloads.add(new Download(envelope.receiver(), shardId)));
+        }
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
             calls.put(
                     new CallKey(envelope.connectionId(), request.callId()),
@@ -110,9 +120,11 @@ public long getMaxShownSequence(IntPredicate isIncluded) {
 
     @Override
     public void handleStoreState(Host host, int shardId, long sequence, long digest) {
+        if (sequence == 0 && downloads.contains(new Download(host, shardId))) {
+            return;
+        }
         Long firstDigest = getHistory(shardId).digestsBySequence.putIfAbsent(sequence, digest);
-        // A store stays at sequence 0 while it is being restored from an archive.
-        if (sequence > 0 && firstDigest != null && firstDigest != digest) {
+        if (firstDigest != null && firstDigest != digest) {
             throw new InvariantViolation(
                     "EqualReplicas", host + " has different rows for shardId=" + shardId + " at sequence=" + sequence);
         }
