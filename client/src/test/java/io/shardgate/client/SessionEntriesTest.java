@@ -3,6 +3,7 @@ package io.shardgate.client;
 import static io.shardgate.client.SessionEntries.MAX_IDLE_ENTRY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SessionEntriesTest {
@@ -19,6 +20,20 @@ class SessionEntriesTest {
         entries.endCall();
         assertThat(entries.getSequence(0)).isEqualTo(10);
         assertThat(entries.getSequence(1)).isEqualTo(-1);
+    }
+
+    @Test
+    void sightOfATransactionInvalidatesOtherEntriesAndLateReplies() {
+        completeCall(1, 10);
+        completeCall(2, 10);
+        int earlierCall = entries.beginCall();
+
+        entries.invalidateOtherEntries(1);
+        entries.raiseEntry(3, 10, earlierCall);
+
+        assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence)).containsExactly(10L, -1L, -1L);
+        completeCall(3, 11);
+        assertThat(entries.getSequence(3)).isEqualTo(11);
     }
 
     @Test

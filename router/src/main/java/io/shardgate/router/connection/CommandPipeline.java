@@ -372,9 +372,8 @@ final class CommandPipeline {
 
         @Override
         public void raiseFloor(CallResult result) {
-            for (int slot : slots) {
-                router.getSequenceFloors().recordResult(slot, result);
-            }
+            // Only a transaction writes to several slots, and its sequence is that of the first.
+if (slots.length > 0) { router.getSequenceFloors().recordResult(slots[0], result); }
         }
 
         @Override

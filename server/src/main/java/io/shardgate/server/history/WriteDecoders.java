@@ -10,6 +10,7 @@ import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.idempotency.LoggedRequestIds;
 import io.shardgate.commands.keyspace.ChangeDecoder;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.transaction.LoggedTransaction;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.log.ShardWrite;
@@ -56,7 +57,8 @@ public WriteDecoders(ClusterArchive archive, BiPredicate<Integer, byte[]> keyFil
                         write.sequence(),
                         write.timeMillis(),
                         LoggedRequestIds.listRequestIds(rowChanges),
-                        changes));
+                        changes,
+                        LoggedTransaction.findTransaction(rowChanges)));
     }
 
     /** The current point's checkpoint may be from after the value's deletion, so the preceding point is searched too. */
