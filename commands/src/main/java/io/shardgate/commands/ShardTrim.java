@@ -27,7 +27,7 @@ public final class ShardTrim {
     private static final byte[] END = {};
 
     /** In key order. */
-    private static final byte[] TABLES = {RowTables.PAGES, RowTables.DELETIONS, RowTables.DEADLINES, RowTables.HEADS, RowTables.CHUNKS, RowTables.PERMANENT_REQUESTS, RowTables.TRANSACTIONS};
+    private static final byte[] TABLES = {RowTables.PAGES, RowTables.DELETIONS, RowTables.DEADLINES, RowTables.ERASED_TAGS, RowTables.HEADS, RowTables.CHUNKS, RowTables.PERMANENT_REQUESTS, RowTables.TRANSACTIONS};
 
     /** The table, the creating sequence and the tag prefix. */
     private static final int OBJECT_PREFIX_BYTES = 1 + Long.BYTES + Integer.BYTES;

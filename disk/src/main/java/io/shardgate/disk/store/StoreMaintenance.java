@@ -19,6 +19,9 @@ final class StoreMaintenance implements AutoCloseable {
     /** An import waits for the end of a backlog. */
     private static final Duration BACKLOG_UPDATE_DELAY = Duration.ofMillis(50);
 
+    /** Purges take at most a tenth of the time, however many erasures there are. */
+    private static final int PURGE_PAUSE_FACTOR = 9;
+
     private static final int CHECKS_PER_BUDGET = 16;
     private static final Duration BACKLOG_CHECK_DELAY = Duration.ofMillis(500);
     private static final Duration LOW_SPACE_CLEANUP_DELAY = Duration.ofSeconds(2);
@@ -41,6 +44,7 @@ final class StoreMaintenance implements AutoCloseable {
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
     private final BackgroundThread backlogThread = new BackgroundThread("store-backlog", this::shrinkBacklogs);
+    private final BackgroundThread purgeThread = new BackgroundThread("store-purge", this::purgeStores);
     /** The other threads may be waiting for the flush that a clock step has stopped. */
     private final BackgroundThread clockThread = new BackgroundThread("store-clock", this::updateWriteRate);
 
@@ -70,6 +74,10 @@ final class StoreMaintenance implements AutoCloseable {
 
     void scheduleCleanup() {
         cleanupThread.requestDelayedRun(idleDelay);
+    }
+
+    void schedulePurge() {
+        purgeThread.requestDelayedRun(idleDelay);
     }
 
     SpaceReserve getReserve() {
@@ -127,6 +135,7 @@ final class StoreMaintenance implements AutoCloseable {
 
     @Override
     public void close() {
+        purgeThread.close();
         clockThread.close();
         backlogThread.close();
         reclaimThread.close();
@@ -162,6 +171,14 @@ final class StoreMaintenance implements AutoCloseable {
             if (garbage.hasDeletedFields()) {
                 store.getCompactor().foldAndCompactRows();
             }
+        }
+    }
+
+    private void purgeStores() {
+        for (RocksShardStore store : openStores) {
+            long startNanos = System.nanoTime();
+            store.getPurger().purgeIfRequested();
+            purgeThread.pauseThread(Duration.ofNanos(PURGE_PAUSE_FACTOR * (System.nanoTime() - startNanos)));
         }
     }
 

@@ -372,8 +372,9 @@ final class CommandPipeline {
 
         @Override
         public void raiseFloor(CallResult result) {
-            // Only a transaction writes to several slots, and its sequence is that of the first.
-if (slots.length > 0) { router.getSequenceFloors().recordResult(slots[0], result); }
+            // The sequence is that of the first slot's shard. The votes of a transaction have raised the floors of its
+            // other slots.
+            router.getSequenceFloors().recordResult(slots[0], result);
         }
 
         @Override

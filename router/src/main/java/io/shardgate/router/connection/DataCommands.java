@@ -11,6 +11,7 @@ import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.SequenceFloors;
 import io.shardgate.router.dispatch.CallResult;
@@ -35,6 +36,9 @@ final class DataCommands {
 
     /** With more arguments in flight, the parts of one read would expire behind each other on the nodes. */
     private static final int MAX_IN_FLIGHT_ARGUMENT_COUNT = 100_000;
+
+    /** Each part of {@code DBSIZE} reads all heads of a shard. */
+    private static final int MAX_COUNTING_SHARD_COUNT = 8;
 
     private final Router router;
     private final CommandPipeline pipeline;
@@ -181,15 +185,13 @@ private void sendCommand(PendingCommand pending, DataCommand command, PoolTable 
   byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, pools, parts, results);
   // The parts must be unreachable before a conversion to RESP2 copies the reply again.
   Arrays.fill(results, null);
-  pipeline.completeCommand(pending, prefix, reply);
- });
- collector.replanner = () -> sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
+  pipeline.completeCommand(pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply)); }); collector.replanner = () -> sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
  collector.sendNextParts();
 }
 
-    /** Combines the replies of an {@code EXISTS} or {@code MGET} that spans shards. */
+    /** Combines the replies of a {@code DBSIZE}, {@code EXISTS} or {@code MGET} that spans shards. */
     private static byte[] combineReplies(DataCommand command, PoolTable pools, List<ShardCommand> parts, CallResult[] results) {
-        if (command.type() == CommandType.EXISTS) {
+        if (command.type() != CommandType.MGET) {
             long keyCount = 0;
             for (CallResult result : results) {
                 keyCount += RespValues.readInteger(result.reply(), 0);
@@ -247,7 +249,10 @@ private int sentCount;
         }
 
         private int countArguments(int partIndex) {
-            return parts.get(partIndex).command().arguments().length;
+            DataCommand command = parts.get(partIndex).command();
+            return command.type() == CommandType.SHARDCOUNT
+                    ? MAX_IN_FLIGHT_ARGUMENT_COUNT / MAX_COUNTING_SHARD_COUNT
+                    : command.arguments().length;
         }
 
         void addResult(int partIndex, CallResult result) {
