@@ -1,14 +1,14 @@
 package io.shardgate.backup;
 
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.backup.format.RestorePoint;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.SegmentName;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +21,11 @@ public record ChainReader(ClusterArchive archive, ShardChain chain) {
 
     /** Requires a chain with a checkpoint. */
     public CheckpointName getCheckpointName() {
-        RestorePoint.ArchivedCheckpoint checkpoint = requireNonNull(chain.checkpoint()); return new CheckpointName(ShardIds.getAncestorId(chain.shardId(), checkpoint.ancestorLevel()), chain.firstSequence(), checkpoint.checkpointId());
+        RestorePoint.ArchivedCheckpoint checkpoint = requireNonNull(chain.checkpoint());
+        return new CheckpointName(
+                ShardIds.getAncestorId(chain.shardId(), checkpoint.ancestorLevel()),
+                chain.firstSequence(),
+                checkpoint.checkpointId());
     }
 
     /** Returns the slices from {@code previousSequence} to the chain's end, or throws if a segment is missing. */
@@ -32,12 +36,15 @@ public record ChainReader(ClusterArchive archive, ShardChain chain) {
     }
 
     /** Includes the segments of the shard's ancestors, whose writes precede its own. */
-public List<SegmentName> listSegments(long previousSequence) throws IOException {
- List<SegmentName> segments = new ArrayList<>();
- for (int shardId : ShardIds.streamPath(chain.shardId()).toArray()) { segments.addAll(0, archive.listSegments(shardId, previousSequence)); }
- return segments; }
+    public List<SegmentName> listSegments(long previousSequence) throws IOException {
+        List<SegmentName> segments = new ArrayList<>();
+        for (int shardId : ShardIds.streamPath(chain.shardId()).toArray()) {
+            segments.addAll(0, archive.listSegments(shardId, previousSequence));
+        }
+        return segments;
+    }
 
-/** Like {@link #listSlices}, from {@code segments} that were listed earlier. */
+    /** Like {@link #listSlices}, from {@code segments} that were listed earlier. */
     public List<SegmentSlice> selectSlices(List<SegmentName> segments, long previousSequence) throws IOException {
         List<SegmentSlice> slices = new ArrayList<>();
         long sequence = chain.skipLostRanges(previousSequence);

@@ -1,8 +1,8 @@
 package io.shardgate.backup;
 
-import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.core.topology.BackupSettings;
 import java.io.IOException;
 import java.util.List;
@@ -37,7 +37,8 @@ public final class Retention {
                         Math.max(regressionNumber, archive.readPoint(name).regressionNumber());
             }
             if (name.number() == firstNumber) {
-                RestorePoint.computeFirstSequences(archive.readPoint(name).shards()).forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
+                RestorePoint.computeFirstSequences(archive.readPoint(name).shards())
+                        .forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
             }
         }
         archive.deletePointsBefore(firstNumber);

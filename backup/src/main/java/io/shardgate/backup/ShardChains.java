@@ -1,17 +1,17 @@
 package io.shardgate.backup;
 
-import java.util.Set;
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.message.BackupMessage.UploadedRange;
+import io.shardgate.protocol.ShardIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,19 +47,26 @@ public final class ShardChains {
     }
 
     /** Makes the chains those of {@code shardIds}. A child begins with the chain and the uploads of its ancestor. */
-public void setShards(Set<Integer> shardIds) {
- for (int shardId : shardIds) {
-  for (int ancestorId : ShardIds.streamPath(shardId).skip(1).toArray()) {
-   if (chains.containsKey(ancestorId)) { chains.putIfAbsent(shardId, chains.get(ancestorId).passToDescendant(shardId)); }
-   pendingRanges.getOrDefault(ancestorId, List.of()).forEach(range -> addRange(new UploadedRange(shardId, range.previousSequence(), range.lastSequence(), range.byteCount())));
-  }
- }
- shardIds.forEach(shardId -> ShardIds.streamPath(shardId).skip(1).forEach(pendingRanges::remove));
- chains.keySet().removeIf(formerId -> !shardIds.contains(formerId) && shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, formerId)));
- pendingCheckpoints.keySet().retainAll(chains.keySet());
-}
+    public void setShards(Set<Integer> shardIds) {
+        for (int shardId : shardIds) {
+            for (int ancestorId : ShardIds.streamPath(shardId).skip(1).toArray()) {
+                if (chains.containsKey(ancestorId)) {
+                    chains.putIfAbsent(shardId, chains.get(ancestorId).passToDescendant(shardId));
+                }
+                pendingRanges
+                        .getOrDefault(ancestorId, List.of())
+                        .forEach(range -> addRange(new UploadedRange(
+                                shardId, range.previousSequence(), range.lastSequence(), range.byteCount())));
+            }
+        }
+        shardIds.forEach(shardId -> ShardIds.streamPath(shardId).skip(1).forEach(pendingRanges::remove));
+        chains.keySet()
+                .removeIf(formerId -> !shardIds.contains(formerId)
+                        && shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, formerId)));
+        pendingCheckpoints.keySet().retainAll(chains.keySet());
+    }
 
-public void addRange(UploadedRange range) {
+    public void addRange(UploadedRange range) {
         pendingRanges.computeIfAbsent(range.shardId(), _ -> new ArrayList<>()).add(range);
     }
 

@@ -1,7 +1,5 @@
 package io.shardgate.backup;
 
-import io.shardgate.protocol.ShardIds;
-import java.util.stream.IntStream;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -10,10 +8,12 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.SegmentName;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Reads an archive's writes point by point, and each shard's in order. It announces every range that it cannot deliver. */
 public final class WriteFeed {
@@ -73,10 +73,16 @@ public final class WriteFeed {
     }
 
     /** A child continues its ancestor, and a parent its children if a forced recovery has undone their split. */
-private long getDeliveredSequence(int shardId) {
- return IntStream.concat(ShardIds.streamPath(shardId), ShardIds.listChildIds(shardId).stream().mapToInt(Integer::intValue)).mapToLong(id -> deliveredSequences.getOrDefault(id, 0L)).max().orElseThrow(); }
+    private long getDeliveredSequence(int shardId) {
+        return IntStream.concat(
+                        ShardIds.streamPath(shardId),
+                        ShardIds.listChildIds(shardId).stream().mapToInt(Integer::intValue))
+                .mapToLong(id -> deliveredSequences.getOrDefault(id, 0L))
+                .max()
+                .orElseThrow();
+    }
 
-/** Only a segment that the chain itself needs is missing by damage. */
+    /** Only a segment that the chain itself needs is missing by damage. */
     private List<ChainReader.SegmentSlice> findSlices(PointName point, ChainReader reader, long previousSequence)
             throws IOException {
         ShardChain chain = reader.chain();

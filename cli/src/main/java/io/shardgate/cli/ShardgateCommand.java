@@ -1,6 +1,5 @@
 package io.shardgate.cli;
 
-import io.shardgate.cli.admin.SplitCommand;
 import io.shardgate.bench.ByteSize;
 import io.shardgate.cli.admin.BackupCommand;
 import io.shardgate.cli.admin.BalancerCommand;
@@ -14,6 +13,7 @@ import io.shardgate.cli.admin.MoveCommand;
 import io.shardgate.cli.admin.NodeCommand;
 import io.shardgate.cli.admin.PoolCommand;
 import io.shardgate.cli.admin.ShardCommand;
+import io.shardgate.cli.admin.SplitCommand;
 import io.shardgate.cli.admin.StatusCommand;
 import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
@@ -58,7 +58,8 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             ClusterCommand.class,
             StatusCommand.class,
             LocateCommand.class,
-            MoveCommand.class, SplitCommand.class,
+            MoveCommand.class,
+            SplitCommand.class,
             BalancerCommand.class,
             PoolCommand.class,
             GroupCommand.class,

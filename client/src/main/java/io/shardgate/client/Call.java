@@ -64,7 +64,8 @@ final class Call<T extends @Nullable Object> {
     private final Command<T> command;
     private final Callback<T> callback;
     private final AtomicInteger inFlightCount;
-    private final long sequence; private final boolean isFresh;
+    private final long sequence;
+    private final boolean isFresh;
     private final int invalidationCount;
     private byte[] requestId;
     private int replacementCount;
@@ -81,15 +82,17 @@ final class Call<T extends @Nullable Object> {
         this.command = command;
         this.callback = callback;
         this.identity = identity;
-        
+
         this.deadlineNanos = deadlineNanos;
         this.inFlightCount = inFlightCount;
         synchronized (entries) {
-// Within the monitor, the shard is no older than that of any entry.
-shardId = identity.findShardId(command.data);
-invalidationCount = entries.beginCall(); sequence = entries.getSequence(shardId);
-isFresh = command.isFresh || (sequence != NO_SEQUENCE && !isWrite() && entries.isInherited(shardId)); }
-requestId = selectRequestId();
+            // Within the monitor, the shard is no older than that of any entry.
+            shardId = identity.findShardId(command.data);
+            invalidationCount = entries.beginCall();
+            sequence = entries.getSequence(shardId);
+            isFresh = command.isFresh || (sequence != NO_SEQUENCE && !isWrite() && entries.isInherited(shardId));
+        }
+        requestId = selectRequestId();
     }
 
     boolean isWrite() {
@@ -272,7 +275,10 @@ requestId = selectRequestId();
     /** A router announces a new pool or child before its first reply from it. */
     private void updateEntry(long encodedSequence, boolean isEntryInvalid) {
         long newSequence = CallSequences.decodeSequence(encodedSequence);
-        int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID || identity.getPools().isSplit(shardId) ? identity.findShardId(command.data) : shardId;
+        int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID
+                        || identity.getPools().isSplit(shardId)
+                ? identity.findShardId(command.data)
+                : shardId;
         if (entryShardId == ClusterIdentity.UNKNOWN_SHARD_ID) {
             return;
         }

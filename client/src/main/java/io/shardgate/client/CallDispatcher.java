@@ -177,7 +177,12 @@ final class CallDispatcher {
     }
 
     void handleTopologyPush(RespReplyParser push) {
- if ("shard".equals(push.readString())) { identity.learnShard(Math.toIntExact(push.readInteger())); } else { identity.readPools(push); } }
+        if ("shard".equals(push.readString())) {
+            identity.learnShard(Math.toIntExact(push.readInteger()));
+        } else {
+            identity.readPools(push);
+        }
+    }
 
     void handleHandshake(RouterConnection connection, RespReplyParser reply) {
         // The monitor keeps a new client from returning to its caller before it has the pools.

@@ -1,9 +1,8 @@
 package io.shardgate.client;
 
-import io.shardgate.protocol.ShardIds;
-import java.util.List;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.DataCommand;
@@ -11,6 +10,7 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.UnknownPoolException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The cluster that the first router named. Sequences mean nothing on another, so its routers are refused. */
@@ -62,13 +62,15 @@ final class ClusterIdentity {
     }
 
     /** Splits are never forgotten. An entry under a smaller shard than the one that answered is still correct. */
-void learnShard(int shardId) {
- if (!ShardIds.isRoot(shardId) && !pools.isSplit(ShardIds.getParentId(shardId))) {
-  synchronized (this) { pools = pools.withShards(List.of(shardId)); }
- }
-}
+    void learnShard(int shardId) {
+        if (!ShardIds.isRoot(shardId) && !pools.isSplit(ShardIds.getParentId(shardId))) {
+            synchronized (this) {
+                pools = pools.withShards(List.of(shardId));
+            }
+        }
+    }
 
-synchronized void checkRouter(InetSocketAddress router, long routerClusterId, long routerShardCount) {
+    synchronized void checkRouter(InetSocketAddress router, long routerClusterId, long routerShardCount) {
         if (routerShardCount < 1 || routerShardCount > Slots.SLOT_COUNT) {
             throw new MalformedReplyException("MULTIPLEX returned invalid shardCount=" + routerShardCount);
         }

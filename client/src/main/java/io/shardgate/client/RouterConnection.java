@@ -138,7 +138,15 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName, "TRANSACTIONS", "SPLITS");
+        sendCommand(
+                "MULTIPLEX",
+                "FRAGMENTS",
+                "DEADLINES",
+                "POOLS",
+                "CLIENT",
+                dispatcher.clientName,
+                "TRANSACTIONS",
+                "SPLITS");
     }
 
     @Override

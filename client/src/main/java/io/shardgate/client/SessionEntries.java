@@ -1,9 +1,9 @@
 package io.shardgate.client;
 
-import io.shardgate.protocol.ShardIds;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import java.util.Arrays;
 
 /**
@@ -42,18 +42,23 @@ final class SessionEntries {
     void endCall() {
         int excessCount = elementCount - 2 * MAX_IDLE_ENTRY_COUNT;
         if (--inFlightCount == 0 && excessCount > 0) {
-            for (int index = 0; index < excessCount; index += 2) { invalidateAncestors((int) elements[index]); }
-elementCount -= excessCount;
+            for (int index = 0; index < excessCount; index += 2) {
+                invalidateAncestors((int) elements[index]);
+            }
+            elementCount -= excessCount;
             System.arraycopy(elements, excessCount, elements, 0, elementCount);
         }
     }
 
     long getSequence(int shardId) {
- int index = findNearestEntry(shardId);
- return index < 0 || (elements[index] & INVALID_FLAG) != 0 ? NO_SEQUENCE : elements[index + 1]; }
+        int index = findNearestEntry(shardId);
+        return index < 0 || (elements[index] & INVALID_FLAG) != 0 ? NO_SEQUENCE : elements[index + 1];
+    }
 
-/** Returns whether {@code shardId} is a child that the session has not used yet. */
-boolean isInherited(int shardId) { return !ShardIds.isRoot(shardId) && findEntry(shardId) < 0; }
+    /** Returns whether {@code shardId} is a child that the session has not used yet. */
+    boolean isInherited(int shardId) {
+        return !ShardIds.isRoot(shardId) && findEntry(shardId) < 0;
+    }
 
     void raiseEntry(int shardId, long sequence, int invalidationCountAtBegin) {
         boolean isOutdated = invalidationCountAtBegin - lastDropCount < 0 && findEntry(shardId) < 0;
@@ -100,20 +105,26 @@ boolean isInherited(int shardId) { return !ShardIds.isRoot(shardId) && findEntry
                 token = token.raiseEntry((int) elements[index], elements[index + 1]);
             }
         }
-        for (int index = 0; index < elementCount; index += 2) { token = token.dropAncestorsIfMissing((int) elements[index]); }
-return token; }
+        for (int index = 0; index < elementCount; index += 2) {
+            token = token.dropAncestorsIfMissing((int) elements[index]);
+        }
+        return token;
+    }
 
-/** Requires that no call is in flight. */
-private void invalidateAncestors(int shardId) {
- for (int id = shardId; !ShardIds.isRoot(id); id = ShardIds.getParentId(id)) {
-  int index = findEntry(ShardIds.getParentId(id));
-  if (index >= 0) { elements[index] |= INVALID_FLAG; }
- }
-}
+    /** Requires that no call is in flight. */
+    private void invalidateAncestors(int shardId) {
+        for (int id = shardId; !ShardIds.isRoot(id); id = ShardIds.getParentId(id)) {
+            int index = findEntry(ShardIds.getParentId(id));
+            if (index >= 0) {
+                elements[index] |= INVALID_FLAG;
+            }
+        }
+    }
 
-private int findNearestEntry(int shardId) {
- int index = findEntry(shardId);
- return index >= 0 || ShardIds.isRoot(shardId) ? index : findNearestEntry(ShardIds.getParentId(shardId)); }
+    private int findNearestEntry(int shardId) {
+        int index = findEntry(shardId);
+        return index >= 0 || ShardIds.isRoot(shardId) ? index : findNearestEntry(ShardIds.getParentId(shardId));
+    }
 
     private int findEntry(int shardId) {
         int index = elementCount - 2;
@@ -127,7 +138,8 @@ private int findNearestEntry(int shardId) {
     private int moveEntryToEnd(int shardId) {
         int index = findEntry(shardId);
         int sourceIndex = index >= 0 ? index : findNearestEntry(shardId);
-long header = sourceIndex < 0 ? shardId : shardId | (elements[sourceIndex] & INVALID_FLAG); long sequence = sourceIndex < 0 ? NO_SEQUENCE : elements[sourceIndex + 1];
+        long header = sourceIndex < 0 ? shardId : shardId | (elements[sourceIndex] & INVALID_FLAG);
+        long sequence = sourceIndex < 0 ? NO_SEQUENCE : elements[sourceIndex + 1];
         if (index >= 0) {
             elementCount -= 2;
             System.arraycopy(elements, index + 2, elements, index, elementCount - index);

@@ -1,9 +1,10 @@
 package io.shardgate.client;
 
-import org.junit.jupiter.api.Test;
-import io.shardgate.protocol.ShardIds;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.protocol.ShardIds;
+import org.junit.jupiter.api.Test;
 
 /** The entries of a session whose calls run in parallel across a split. */
 class SessionSplitTest {

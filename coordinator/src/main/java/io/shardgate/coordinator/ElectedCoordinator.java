@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.message.ControlMessage;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -44,6 +43,7 @@ import io.shardgate.coordinator.state.NodeRegistry;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.BackupMessage;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
@@ -203,7 +203,8 @@ final class ElectedCoordinator {
                 reachability.addRouter(sender, request.routerId());
                 outages.addRouter(sender, request.maxFormatLevel());
             }
-            case HandoffNotice notice -> tracker.relayHandoff(notice); case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
+            case HandoffNotice notice -> tracker.relayHandoff(notice);
+            case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
             case TransactionReport report -> statusBuilder.handleTransactionReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->

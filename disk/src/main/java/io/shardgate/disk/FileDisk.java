@@ -294,10 +294,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
-public ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId) {
- return installStore(callOperation("clone " + checkpoint, () -> stores.getCheckpoints().cloneCheckpoint(checkpoint.checkpointId())), storeId); }
+    public ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId) {
+        return installStore(
+                callOperation(
+                        "clone " + checkpoint,
+                        () -> stores.getCheckpoints().cloneCheckpoint(checkpoint.checkpointId())),
+                storeId);
+    }
 
-/** Like {@link #installCopy}, for a complete store in {@code directory}, which is on this disk's volume. */
+    /** Like {@link #installCopy}, for a complete store in {@code directory}, which is on this disk's volume. */
     public ShardStore installStore(Path directory, StoreId storeId) {
         return callOperation("install " + storeId, () -> stores.installStore(directory, storeId));
     }

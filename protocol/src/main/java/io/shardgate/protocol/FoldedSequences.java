@@ -26,13 +26,18 @@ public final class FoldedSequences {
         return isFolded(sequence) ? sequence : SEQUENCE_KIND << KIND_SHIFT | (sequence & VALUE_MASK);
     }
 
-    public static boolean isFolded(long sequence) { return sequence >> KIND_SHIFT == TIME_KIND || sequence >> KIND_SHIFT == SEQUENCE_KIND; }
+    public static boolean isFolded(long sequence) {
+        return sequence >> KIND_SHIFT == TIME_KIND || sequence >> KIND_SHIFT == SEQUENCE_KIND;
+    }
 
     /** Returns the sequence that a shard must have reached to accept the entry {@code sequence}. */
-    public static long getRequiredSequence(long sequence) { return isFolded(sequence) ? 0 : sequence; }
+    public static long getRequiredSequence(long sequence) {
+        return isFolded(sequence) ? 0 : sequence;
+    }
 
     /** Returns whether the session of {@code foldedSequence} began before a forced recovery. */
     public static boolean precedesRecovery(long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis) {
-        return (foldedSequence & VALUE_MASK) <= (foldedSequence >> KIND_SHIFT == TIME_KIND ? recoveryTimeMillis : lastSkippedSequence);
+        return (foldedSequence & VALUE_MASK)
+                <= (foldedSequence >> KIND_SHIFT == TIME_KIND ? recoveryTimeMillis : lastSkippedSequence);
     }
 }

@@ -1,10 +1,10 @@
 package io.shardgate.protocol;
 
-import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -106,31 +106,37 @@ public final class SessionToken {
     }
 
     /** Returns the highest entry of {@code shardId} and its ancestors, or {@link #NO_SEQUENCE}. */
-public long getInheritedSequence(int shardId) {
-  return ShardIds.isRoot(shardId) ? getSequence(shardId) : findMaxSequence(entryId -> ShardIds.containsShard(entryId, shardId));
-}
+    public long getInheritedSequence(int shardId) {
+        return ShardIds.isRoot(shardId)
+                ? getSequence(shardId)
+                : findMaxSequence(entryId -> ShardIds.containsShard(entryId, shardId));
+    }
 
-/** Returns the highest entry whose shard ID {@code isIncluded} accepts, or {@link #NO_SEQUENCE}. */
-public long findMaxSequence(IntPredicate isIncluded) {
-  long maxSequence = NO_SEQUENCE;
-  for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
-    if (isIncluded.test((int) readVarint(offset))) { maxSequence = Math.max(maxSequence, readVarint(skipVarint(offset))); }
-  }
-  return maxSequence;
-}
+    /** Returns the highest entry whose shard ID {@code isIncluded} accepts, or {@link #NO_SEQUENCE}. */
+    public long findMaxSequence(IntPredicate isIncluded) {
+        long maxSequence = NO_SEQUENCE;
+        for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
+            if (isIncluded.test((int) readVarint(offset))) {
+                maxSequence = Math.max(maxSequence, readVarint(skipVarint(offset)));
+            }
+        }
+        return maxSequence;
+    }
 
-/** Returns this token if it has an entry of {@code shardId}, and otherwise one without that shard's ancestors. */
-public SessionToken dropAncestorsIfMissing(int shardId) {
-  if (ShardIds.isRoot(shardId) || getSequence(shardId) != NO_SEQUENCE) { return this; }
-  SessionToken token = this;
-  for (int ancestorId : ShardIds.streamPath(shardId).toArray()) {
-    int offset = token.findEntry(ancestorId);
-    token = offset == token.getEntriesEnd() ? token : token.dropEntry(offset);
-  }
-  return token;
-}
+    /** Returns this token if it has an entry of {@code shardId}, and otherwise one without that shard's ancestors. */
+    public SessionToken dropAncestorsIfMissing(int shardId) {
+        if (ShardIds.isRoot(shardId) || getSequence(shardId) != NO_SEQUENCE) {
+            return this;
+        }
+        SessionToken token = this;
+        for (int ancestorId : ShardIds.streamPath(shardId).toArray()) {
+            int offset = token.findEntry(ancestorId);
+            token = offset == token.getEntriesEnd() ? token : token.dropEntry(offset);
+        }
+        return token;
+    }
 
-/** Visits the entries, oldest first. */
+    /** Visits the entries, oldest first. */
     public void visitEntries(EntryVisitor visitor) {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             visitor.visitEntry((int) readVarint(offset), readVarint(skipVarint(offset)));
@@ -156,7 +162,8 @@ public SessionToken dropAncestorsIfMissing(int shardId) {
         int entryEnd = entryStart == end ? end : skipEntry(entryStart);
         int suffixLength = end - entryEnd + getVarintLength(shardId) + getVarintLength(newSequence);
         if (suffixLength > MAX_ENTRIES_LENGTH) {
-            return dropEntry(HEADER_LENGTH).raiseEntry(shardId, newSequence).dropAncestorsIfMissing((int) readVarint(HEADER_LENGTH));
+            return dropEntry(HEADER_LENGTH).raiseEntry(shardId, newSequence).dropAncestorsIfMissing((int)
+                    readVarint(HEADER_LENGTH));
         }
         int keptStart = HEADER_LENGTH;
         while (entryStart - keptStart + suffixLength > MAX_ENTRIES_LENGTH) {
@@ -167,7 +174,8 @@ public SessionToken dropAncestorsIfMissing(int shardId) {
                 .put(bytes, keptStart, entryStart - keptStart)
                 .put(bytes, entryEnd, end - entryEnd);
         writeVarint(output, shardId);
-        writeVarint(output, newSequence); return createWithChecksum(output.array()).dropAncestorsOfMissingEntries(this, keptStart);
+        writeVarint(output, newSequence);
+        return createWithChecksum(output.array()).dropAncestorsOfMissingEntries(this, keptStart);
     }
 
     /**
@@ -185,7 +193,8 @@ public SessionToken dropAncestorsIfMissing(int shardId) {
                 merged = merged.raiseEntry(shardId, Math.max(otherSequence, readVarint(skipVarint(offset))));
             }
         }
-        return merged.dropAncestorsOfMissingEntries(this, getEntriesEnd()).dropAncestorsOfMissingEntries(other, other.getEntriesEnd());
+        return merged.dropAncestorsOfMissingEntries(this, getEntriesEnd())
+                .dropAncestorsOfMissingEntries(other, other.getEntriesEnd());
     }
 
     /** Returns this token without the entries of shards other than {@code shardId}. */
@@ -214,15 +223,21 @@ public SessionToken dropAncestorsIfMissing(int shardId) {
     }
 
     /** Considers the entries of {@code source} before {@code endOffset}. */
-private SessionToken dropAncestorsOfMissingEntries(SessionToken source, int endOffset) {
-  SessionToken token = this;
-  for (int offset = HEADER_LENGTH; offset < endOffset; offset = source.skipEntry(offset)) { token = token.dropAncestorsIfMissing((int) source.readVarint(offset)); }
-  return token;
-}
+    private SessionToken dropAncestorsOfMissingEntries(SessionToken source, int endOffset) {
+        SessionToken token = this;
+        for (int offset = HEADER_LENGTH; offset < endOffset; offset = source.skipEntry(offset)) {
+            token = token.dropAncestorsIfMissing((int) source.readVarint(offset));
+        }
+        return token;
+    }
 
-private SessionToken dropEntry(int offset) {
- int keptStart = skipEntry(offset);
- return createWithChecksum(ByteBuffer.allocate(offset + bytes.length - keptStart).put(bytes, 0, offset).put(bytes, keptStart, bytes.length - keptStart).array()); }
+    private SessionToken dropEntry(int offset) {
+        int keptStart = skipEntry(offset);
+        return createWithChecksum(ByteBuffer.allocate(offset + bytes.length - keptStart)
+                .put(bytes, 0, offset)
+                .put(bytes, keptStart, bytes.length - keptStart)
+                .array());
+    }
 
     private void checkClusterId(long expectedClusterId) {
         if (getClusterId() != expectedClusterId) {

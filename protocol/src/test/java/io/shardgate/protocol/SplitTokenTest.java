@@ -1,10 +1,11 @@
 package io.shardgate.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.protocol.command.PoolTable;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** No token may keep a parent's entry after it has lost a child's, which a member before the split would then accept. */
 class SplitTokenTest {
@@ -33,13 +34,17 @@ class SplitTokenTest {
 
     @Test
     void splitShardsHaveEachSlotOfAPoolOnce() {
-        PoolTable table = PoolTable.createInitial(ClusterIds.createClusterId(2, true, 1), 2).withPool("eu", 3)
-            .withShards(List.of(ShardIds.getChildId(ShardIds.getChildId(3, 1), 0)));
+        PoolTable table = PoolTable.createInitial(ClusterIds.createClusterId(2, true, 1), 2)
+                .withPool("eu", 3)
+                .withShards(List.of(ShardIds.getChildId(ShardIds.getChildId(3, 1), 0)));
         PoolTable.Pool pool = table.getPool(1);
 
         assertThat(table.listShardIds()).containsExactly(0, 1, 2, 16_387, 81_923, 98_307, 4);
         for (int slot : IntStream.range(0, Slots.SLOT_COUNT).toArray()) {
-            assertThat(table.listShardIds().stream().skip(2).filter(shardId -> table.getSlots(shardId).containsSlot(slot))).containsExactly(table.getShardId(pool, slot));
+            assertThat(table.listShardIds().stream()
+                            .skip(2)
+                            .filter(shardId -> table.getSlots(shardId).containsSlot(slot)))
+                    .containsExactly(table.getShardId(pool, slot));
         }
     }
 }

@@ -40,7 +40,9 @@ public final class SequenceFloors {
     }
 
     /** Raises the floors of the ancestors too, because another event loop may not know the split. */
-public void raiseShardFloor(int shardId, long sequence) { ShardIds.streamPath(shardId).forEach(id -> floorsByShardId.merge(id, sequence, Math::max)); }
+    public void raiseShardFloor(int shardId, long sequence) {
+        ShardIds.streamPath(shardId).forEach(id -> floorsByShardId.merge(id, sequence, Math::max));
+    }
 
     private long[] getBlock(int slot) {
         return blocksByIndex.computeIfAbsent(slot / SLOTS_PER_BLOCK, _ -> new long[SLOTS_PER_BLOCK]);

@@ -74,7 +74,8 @@ public final class StatusJson {
     public static ObjectNode toJson(BalancerStatus balancer) {
         ObjectNode json = JsonMapper.shared()
                 .createObjectNode()
-                .put("enabled", balancer.isEnabled()).put("splitEnabled", balancer.isSplitEnabled())
+                .put("enabled", balancer.isEnabled())
+                .put("splitEnabled", balancer.isSplitEnabled())
                 .put("imbalance", balancer.imbalance())
                 .put("runningMoveCount", balancer.runningMoveCount())
                 .put("lastDecision", balancer.lastDecision());

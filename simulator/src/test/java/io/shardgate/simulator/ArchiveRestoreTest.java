@@ -222,6 +222,8 @@ class ArchiveRestoreTest {
                 new RestoreSource(
                         SimulatedArchive.URL,
                         backup.archive.clusterId(),
-                        backup.archive.listPoints().getLast().formatName()), List.of(), backup.archive.readPoint(backup.archive.listPoints().getLast()).listShardIds());
+                        backup.archive.listPoints().getLast().formatName()),
+                List.of(),
+                backup.archive.readPoint(backup.archive.listPoints().getLast()).listShardIds());
     }
 }

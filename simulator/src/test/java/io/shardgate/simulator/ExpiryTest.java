@@ -173,7 +173,8 @@ class ExpiryTest {
                 backup.archive.clusterId(),
                 backup.archive.listPoints().getLast().formatName());
 
-        target.cluster.runCommand(new AdminCommand.RestoreArchive(source, List.of(), List.of()), AdminResult.Done.class);
+        target.cluster.runCommand(
+                new AdminCommand.RestoreArchive(source, List.of(), List.of()), AdminResult.Done.class);
         ConvergenceChecker.waitUntilConverged(target.cluster);
         // A router closes its connections when it adopts the new cluster ID.
         target.retryUntilSuccess(

@@ -1,11 +1,15 @@
 package io.shardgate.simulator;
 
 import io.shardgate.simulator.runtime.Durations;
-import java.util.Set;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import java.util.Set;
+
 /** The ways in which a fault matrix stops a host. */
-enum HostFailure { KILL, PAUSE, PARTITION;
+enum HostFailure {
+    KILL,
+    PAUSE,
+    PARTITION;
 
     Fault injectFailure(Scenario scenario, Host host) {
         return switch (this) {

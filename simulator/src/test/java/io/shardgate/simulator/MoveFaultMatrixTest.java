@@ -26,7 +26,6 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -42,8 +41,6 @@ class MoveFaultMatrixTest {
         COORDINATOR,
         ROUTER
     }
-
-    
 
     private Scenario scenario;
 
@@ -172,5 +169,4 @@ class MoveFaultMatrixTest {
             case ROUTER -> scenario.router;
         };
     }
-
 }

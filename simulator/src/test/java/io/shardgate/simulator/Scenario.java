@@ -369,9 +369,12 @@ final class Scenario {
     }
 
     ClusterStatus.ShardStatus fetchShard(int shardId) {
-        return cluster.fetchStatus().getShard(shardId); }
+        return cluster.fetchStatus().getShard(shardId);
+    }
 
-void completeSplit(int shardId) { cluster.runCommand(new AdminCommand.SplitShard(shardId), AdminResult.Done.class); }
+    void completeSplit(int shardId) {
+        cluster.runCommand(new AdminCommand.SplitShard(shardId), AdminResult.Done.class);
+    }
 
     /** Runs the recovery phase of a random simulation. */
     void checkRecovery() {

@@ -1,31 +1,27 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.protocol.ShardIds;
+import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.admin.AdminCommand;
-import io.shardgate.core.admin.ClusterStatus;
-import java.util.ArrayList;
-import io.shardgate.core.message.ControlMessage;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.message.ControlMessage;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import io.shardgate.simulator.cluster.ClusterSettings;
 import java.util.stream.Stream;
-import static io.shardgate.simulator.Scenario.hasType;
-import static io.shardgate.simulator.Scenario.hasReceiver;
-import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.simulator.cluster.RouterConnection;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hits each step of a split with each failure on each kind of process, under load. */
 class SplitFaultMatrixTest {
@@ -33,25 +29,41 @@ class SplitFaultMatrixTest {
         CLONING(hasType(ControlMessage.SplitReply.class)),
         PREPARED(envelope -> envelope.message() instanceof ControlMessage.SplitReply reply && reply.isReady()),
         APPENDED(hasType(ControlEntry.Split.class)),
-        COMMITTED(envelope -> envelope.message() instanceof ControlMessage.Heartbeat heartbeat && heartbeat.shards() != null
-            && heartbeat.shards().stream().anyMatch(report -> !ShardIds.isRoot(report.route().shardId())));
+        COMMITTED(envelope -> envelope.message() instanceof ControlMessage.Heartbeat heartbeat
+                && heartbeat.shards() != null
+                && heartbeat.shards().stream()
+                        .anyMatch(report -> !ShardIds.isRoot(report.route().shardId())));
 
         @SuppressWarnings("ImmutableEnumChecker")
         final Predicate<Envelope> trigger;
 
-        Step(Predicate<Envelope> trigger) { this.trigger = trigger; }
+        Step(Predicate<Envelope> trigger) {
+            this.trigger = trigger;
+        }
     }
 
-    enum FaultyRole { PRIMARY, FOLLOWER, COORDINATOR, ROUTER }
+    enum FaultyRole {
+        PRIMARY,
+        FOLLOWER,
+        COORDINATOR,
+        ROUTER
+    }
 
     static List<Arguments> listCases() {
         List<Arguments> cases = new ArrayList<>();
-        for (Step step : Step.values()) { for (FaultyRole role : FaultyRole.values()) { for (HostFailure failure : HostFailure.values()) {
-            cases.add(Arguments.of(step, role, failure, cases.size())); } } }
+        for (Step step : Step.values()) {
+            for (FaultyRole role : FaultyRole.values()) {
+                for (HostFailure failure : HostFailure.values()) {
+                    cases.add(Arguments.of(step, role, failure, cases.size()));
+                }
+            }
+        }
         return cases;
     }
 
-    static Stream<Step> listSteps() { return Stream.of(Step.values()); }
+    static Stream<Step> listSteps() {
+        return Stream.of(Step.values());
+    }
 
     @ParameterizedTest
     @MethodSource("listCases")
@@ -85,7 +97,9 @@ class SplitFaultMatrixTest {
         List<Envelope> triggers = scenario.recordMessages(step.trigger);
         scenario.workload.startLoad(15 * MILLISECOND, 0);
         scenario.runForMillis(200);
-        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, results::add);
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(new AdminCommand.SplitShard(0), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, results::add);
         scenario.awaitFirst(triggers);
         return results;
     }
@@ -93,6 +107,8 @@ class SplitFaultMatrixTest {
     private static void checkCompletion(Scenario scenario, List<AdminResult> results) {
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
         scenario.checkRecovery();
-        assertThat(scenario.cluster.fetchStatus().shards()).map(ClusterStatus.ShardStatus::shardId).isEqualTo(ShardIds.listChildIds(0));
+        assertThat(scenario.cluster.fetchStatus().shards())
+                .map(ClusterStatus.ShardStatus::shardId)
+                .isEqualTo(ShardIds.listChildIds(0));
     }
 }

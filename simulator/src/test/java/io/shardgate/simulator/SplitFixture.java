@@ -1,20 +1,11 @@
 package io.shardgate.simulator;
 
-import io.shardgate.protocol.SessionToken;
 import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
-import java.util.List;
-import static io.shardgate.simulator.Scenario.hasType;
-import static io.shardgate.simulator.Scenario.hasReceiver;
-import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
 
 /** A cluster of two groups and one root shard, with a key in each half of that shard. */
 abstract class SplitFixture extends RecoveryFixture {
@@ -29,16 +20,26 @@ abstract class SplitFixture extends RecoveryFixture {
 
     private int writeCount;
 
-    SplitFixture() { super(2, 1); }
+    SplitFixture() {
+        super(2, 1);
+    }
 
     /** Returns the new token. */
     final String incrementKey(String token, String counterKey) {
-        return scenario.runCommand("SESSION", token, "REQID", "write-" + writeCount++, "INCR", counterKey).getElement(0).getText();
+        return scenario.runCommand("SESSION", token, "REQID", "write-" + writeCount++, "INCR", counterKey)
+                .getElement(0)
+                .getText();
     }
 
-    final Reply readKey(String token, String counterKey) { return scenario.runCommand("SESSION", token, "GET", counterKey); }
+    final Reply readKey(String token, String counterKey) {
+        return scenario.runCommand("SESSION", token, "GET", counterKey);
+    }
 
-    final List<Integer> fetchShardIds() { return scenario.cluster.fetchStatus().shards().stream().map(ClusterStatus.ShardStatus::shardId).toList(); }
+    final List<Integer> fetchShardIds() {
+        return scenario.cluster.fetchStatus().shards().stream()
+                .map(ClusterStatus.ShardStatus::shardId)
+                .toList();
+    }
 
     /** Behaves as a session of the Java client of release 0.2.0, which keeps the highest sequence of a root shard. */
     final class ReleasedSession {
@@ -47,9 +48,12 @@ abstract class SplitFixture extends RecoveryFixture {
         Reply runCall(String commandName, String counterKey) {
             RouterConnection connection = new RouterConnection(scenario.router);
             connection.sendCommand(List.of("MULTIPLEX", "POOLS"), _ -> {});
-            List<String> call = List.of("CALL", "1", Long.toString(sequence), "0", "write-" + writeCount++, commandName, counterKey);
+            List<String> call = List.of(
+                    "CALL", "1", Long.toString(sequence), "0", "write-" + writeCount++, commandName, counterKey);
             Reply reply = scenario.awaitResult(callback -> connection.sendCommand(call, callback));
-            sequence = reply.getElement(2).hasErrorPrefix("BADTOKEN") ? SessionToken.NO_SEQUENCE : Math.max(sequence, Long.parseLong(reply.getElement(1).getText()));
+            sequence = reply.getElement(2).hasErrorPrefix("BADTOKEN")
+                    ? SessionToken.NO_SEQUENCE
+                    : Math.max(sequence, Long.parseLong(reply.getElement(1).getText()));
             return reply.getElement(2);
         }
     }

@@ -1,30 +1,24 @@
 package io.shardgate.simulator;
 
-import io.shardgate.protocol.SessionToken;
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.core.admin.AdminCommand;
-import org.junit.jupiter.api.Test;
-import io.shardgate.simulator.check.ConvergenceChecker;
-import java.util.ArrayList;
-import io.shardgate.core.message.ControlMessage;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.simulator.cluster.SimulatedCluster;
-import io.shardgate.storage.log.ControlEntry;
-import java.util.List;
-import java.util.function.Predicate;
 import static io.shardgate.simulator.Scenario.hasType;
-import static io.shardgate.simulator.Scenario.hasReceiver;
-import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.simulator.cluster.RouterConnection;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.storage.log.ControlEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 
 /** A forced recovery keeps what survives of a split shard, and no session reads past its own lost write. */
 class SplitRecoveryTest extends SplitFixture {
@@ -42,7 +36,8 @@ class SplitRecoveryTest extends SplitFixture {
         assertThat(readKey(keptToken, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
         Reply siblingRead = readKey(lostToken, LOWER_KEY);
         assertThat(siblingRead.getElement(1).getText()).isEqualTo("1");
-        assertThat(readKey(siblingRead.getElement(0).getText(), UPPER_KEY).toString()).startsWith("-BADTOKEN");
+        assertThat(readKey(siblingRead.getElement(0).getText(), UPPER_KEY).toString())
+                .startsWith("-BADTOKEN");
         ConvergenceChecker.waitUntilConverged(scenario.cluster);
     }
 
@@ -88,13 +83,15 @@ class SplitRecoveryTest extends SplitFixture {
         scenario.router.getRouter().setIgnoringMapUpdates(true);
         List<Envelope> splits = scenario.recordMessages(hasType(ControlEntry.Split.class));
         Fault lag = scenario.network.dropMessages(envelope -> !splits.isEmpty()
-            && ((envelope.receiver().equals(survivor) && envelope.sender() instanceof StorageHost)
-                || (envelope.message() instanceof ControlMessage.Heartbeat heartbeat && heartbeat.shards() != null)));
+                && ((envelope.receiver().equals(survivor) && envelope.sender() instanceof StorageHost)
+                        || (envelope.message() instanceof ControlMessage.Heartbeat heartbeat
+                                && heartbeat.shards() != null)));
         scenario.runForMillis(2_000);
         scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
         scenario.awaitFirst(splits);
         String lostToken = incrementKey(keptToken, UPPER_KEY);
-        assertThat(SessionToken.parseToken(lostToken.getBytes(UTF_8)).getSequence(UPPER_ID)).isPositive();
+        assertThat(SessionToken.parseToken(lostToken.getBytes(UTF_8)).getSequence(UPPER_ID))
+                .isPositive();
 
         recoverFrom(survivor, lag);
 
@@ -107,10 +104,13 @@ class SplitRecoveryTest extends SplitFixture {
 
     /** The survivor prepares the split, and then receives neither the writes of {@code lostWrites} nor any later entry. */
     private Fault splitWithoutSurvivor(Runnable lostWrites) {
-        Predicate<Envelope> isSwitchRequest = envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
+        Predicate<Envelope> isSwitchRequest =
+                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
         Fault switchDelay = scenario.network.dropMessages(isSwitchRequest);
         List<AdminResult> results = new ArrayList<>();
-        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, results::add);
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(new AdminCommand.SplitShard(0), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, results::add);
         scenario.runUntilSent(isSwitchRequest);
         Fault lag = stopReplicationTo(survivor);
         lostWrites.run();

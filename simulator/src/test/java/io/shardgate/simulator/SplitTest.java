@@ -1,34 +1,31 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.cluster.RouterHost;
-import io.shardgate.simulator.cluster.StorageHost;
-import java.io.IOException;
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.core.admin.AdminCommand;
-import io.shardgate.core.row.RowTables;
-import io.shardgate.core.message.ReplicationMessage;
-import io.shardgate.core.admin.ClusterStatus;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import io.shardgate.backup.format.PointName;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.message.DataMessage;
-import java.util.Optional;
-import io.shardgate.storage.log.ControlEntry;
-import java.util.List;
-import java.util.stream.Stream;
-import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.backup.format.PointName;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.message.DataMessage;
+import io.shardgate.core.message.ReplicationMessage;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.storage.log.ControlEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients and operators see across splits. */
@@ -54,16 +51,20 @@ class SplitTest extends SplitFixture {
         scenario.router.getRouter().setIgnoringMapUpdates(true);
         scenario.completeSplit(0);
         for (String writtenKey : List.of(LOWER_KEY, UPPER_KEY)) {
-            scenario.<Reply>awaitResult(callback -> RouterConnection.sendSingleCommand(scenario.cluster.getRouters().getLast(), List.of("SET", writtenKey, writtenKey), callback));
+            scenario.<Reply>awaitResult(callback -> RouterConnection.sendSingleCommand(
+                    scenario.cluster.getRouters().getLast(), List.of("SET", writtenKey, writtenKey), callback));
         }
 
         switch (commandName) {
-            case "MGET" -> assertThat(scenario.runCommand("MGET", UPPER_KEY, LOWER_KEY)).hasToString("[{a}, {b}]");
-            case "EXISTS" -> assertThat(scenario.runCommand("EXISTS", UPPER_KEY, LOWER_KEY)).hasToString("2");
+            case "MGET" ->
+                assertThat(scenario.runCommand("MGET", UPPER_KEY, LOWER_KEY)).hasToString("[{a}, {b}]");
+            case "EXISTS" ->
+                assertThat(scenario.runCommand("EXISTS", UPPER_KEY, LOWER_KEY)).hasToString("2");
             default -> {
                 Reply page = scenario.runCommand("SCAN", "0");
                 assertThat(page.getElement(1)).hasToString("[{b}]");
-                assertThat(scenario.runCommand("SCAN", page.getElement(0).getText())).hasToString("[0, [{a}]]");
+                assertThat(scenario.runCommand("SCAN", page.getElement(0).getText()))
+                        .hasToString("[0, [{a}]]");
             }
         }
     }
@@ -75,22 +76,30 @@ class SplitTest extends SplitFixture {
         StorageHost follower = scenario.getAsyncFollower(0);
         String parentToken = incrementKey("NEW", UPPER_KEY);
         List<Envelope> splits = scenario.recordMessages(hasType(ControlEntry.Split.class));
-        scenario.network.dropMessages(hasReceiver(follower).and(hasType(ReplicationMessage.Append.class)).and(_ -> !splits.isEmpty()));
+        scenario.network.dropMessages(hasReceiver(follower)
+                .and(hasType(ReplicationMessage.Append.class))
+                .and(_ -> !splits.isEmpty()));
         scenario.completeSplit(0);
         String token = incrementKey(parentToken, UPPER_KEY);
-        List<Envelope> requests = scenario.recordMessages(Scenario.hasSender(staleRouter).and(hasType(DataMessage.DataRequest.class)));
+        List<Envelope> requests =
+                scenario.recordMessages(Scenario.hasSender(staleRouter).and(hasType(DataMessage.DataRequest.class)));
 
-        Reply reply = scenario.awaitResult(callback -> RouterConnection.sendSingleCommand(staleRouter, List.of("SESSION", token, "GET", UPPER_KEY), callback));
+        Reply reply = scenario.awaitResult(callback ->
+                RouterConnection.sendSingleCommand(staleRouter, List.of("SESSION", token, "GET", UPPER_KEY), callback));
 
         assertThat(reply.getElement(1).getText()).isEqualTo("2");
-        assertThat(scenario.awaitFirst(scenario.sendProbe(follower, requests.getFirst().message()))).isInstanceOf(DataMessage.DataRefusal.class);
+        assertThat(scenario.awaitFirst(
+                        scenario.sendProbe(follower, requests.getFirst().message())))
+                .isInstanceOf(DataMessage.DataRefusal.class);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void watchOfManyKeysFailsOnlyAfterAChange(boolean isChanged) {
         RouterConnection connection = new RouterConnection(scenario.router);
-        List<String> watch = Stream.concat(Stream.of("WATCH"), IntStream.range(0, 40).mapToObj(index -> UPPER_KEY + index)).toList();
+        List<String> watch = Stream.concat(
+                        Stream.of("WATCH"), IntStream.range(0, 40).mapToObj(index -> UPPER_KEY + index))
+                .toList();
         scenario.runCommand("SET", UPPER_KEY + 0, "1");
         scenario.<Reply>awaitResult(callback -> connection.sendCommand(watch, callback));
         if (isChanged) {
@@ -102,14 +111,19 @@ class SplitTest extends SplitFixture {
 
         connection.sendCommand(List.of("MULTI"), _ -> {});
         connection.sendCommand(List.of("SET", UPPER_KEY, "1"), _ -> {});
-        assertThat(scenario.<Reply>awaitResult(callback -> connection.sendCommand(List.of("EXEC"), callback))).hasToString(isChanged ? "null" : "[OK]");
+        assertThat(scenario.<Reply>awaitResult(callback -> connection.sendCommand(List.of("EXEC"), callback)))
+                .hasToString(isChanged ? "null" : "[OK]");
     }
 
     @Test
     void trimLeavesEachRowInOneChild() {
         for (int index = 0; index < 12; index++) {
-            scenario.runCommand("SESSION", "NEW", "REQID", "receipt" + index, "SET", "string" + index, "x".repeat(10_000));
-            scenario.runCommand(Stream.concat(Stream.of("HSET", "hash" + index), IntStream.range(0, 200).mapToObj(Integer::toString)).toArray(String[]::new));
+            scenario.runCommand(
+                    "SESSION", "NEW", "REQID", "receipt" + index, "SET", "string" + index, "x".repeat(10_000));
+            scenario.runCommand(Stream.concat(
+                            Stream.of("HSET", "hash" + index),
+                            IntStream.range(0, 200).mapToObj(Integer::toString))
+                    .toArray(String[]::new));
             scenario.runCommand("SET", "deleted" + index, "1");
             scenario.runCommand("DEL", "deleted" + index);
         }
@@ -120,12 +134,16 @@ class SplitTest extends SplitFixture {
         scenario.completeSplit(0);
         scenario.completeSplit(LOWER_ID);
 
-        scenario.cluster.waitUntilResolved(() -> Optional.of(countRows()).filter(counts -> !counts.equals(rowCounts)).map(counts -> "rowCounts=" + counts + ", expected " + rowCounts));
+        scenario.cluster.waitUntilResolved(() -> Optional.of(countRows())
+                .filter(counts -> !counts.equals(rowCounts))
+                .map(counts -> "rowCounts=" + counts + ", expected " + rowCounts));
         scenario.completeMove(UPPER_ID, 1);
         for (int index = 0; index < 12; index++) {
             assertThat(scenario.runCommand("GET", "string" + index).getText()).hasSize(10_000);
-            assertThat(scenario.runCommand("HGETALL", "hash" + index).getFields()).hasSize(100);
-            assertThat(scenario.runCommand("GETREPLY", "string" + index, "receipt" + index)).hasToString("[OK]");
+            assertThat(scenario.runCommand("HGETALL", "hash" + index).getFields())
+                    .hasSize(100);
+            assertThat(scenario.runCommand("GETREPLY", "string" + index, "receipt" + index))
+                    .hasToString("[OK]");
         }
     }
 
@@ -145,9 +163,12 @@ class SplitTest extends SplitFixture {
 
     @Test
     void fullDiskRefusesTheSplitAndTheOtherMembersDeleteTheirClones() {
-        scenario.runCommand("SET", UPPER_KEY, "x".repeat(200_000)); scenario.runForMillis(1_000);
+        scenario.runCommand("SET", UPPER_KEY, "x".repeat(200_000));
+        scenario.runForMillis(1_000);
         StorageHost follower = scenario.getAsyncFollower(0);
-        follower.setVolumeBytes(follower.getImage().getUsedBytes()); follower.setReserveBytes(1 << 20); scenario.runForMillis(1_000);
+        follower.setVolumeBytes(follower.getImage().getUsedBytes());
+        follower.setReserveBytes(1 << 20);
+        scenario.runForMillis(1_000);
 
         assertThat(runRefusedSplit(0)).contains(follower.getNodeId() + " lacks the free disk space");
 
@@ -189,8 +210,13 @@ class SplitTest extends SplitFixture {
         scenario.completeSplit(UPPER_ID);
         backup.waitForRestorePoint();
 
-        assertThat(backup.archive.listPoints(firstNumber)).map(PointName::kind).doesNotContain(PointName.Kind.INCOMPLETE);
-        assertThat(backup.archive.readPoint(backup.archive.listPoints().getLast()).listShardIds()).isEqualTo(fetchShardIds());
+        assertThat(backup.archive.listPoints(firstNumber))
+                .map(PointName::kind)
+                .doesNotContain(PointName.Kind.INCOMPLETE);
+        assertThat(backup.archive
+                        .readPoint(backup.archive.listPoints().getLast())
+                        .listShardIds())
+                .isEqualTo(fetchShardIds());
     }
 
     @Test
@@ -203,13 +229,25 @@ class SplitTest extends SplitFixture {
         scenario.cluster.runCommand(new AdminCommand.SetAutomaticSplits(true), AdminResult.Balancer.class);
         scenario.runForMillis(60_000);
 
-        assertThat(scenario.cluster.fetchStatus().shards()).map(ClusterStatus.ShardStatus::groupId).containsExactlyInAnyOrder(0, 1);
+        assertThat(scenario.cluster.fetchStatus().shards())
+                .map(ClusterStatus.ShardStatus::groupId)
+                .containsExactlyInAnyOrder(0, 1);
     }
 
-    private String runRefusedSplit(int shardId) { return scenario.cluster.runCommand(new AdminCommand.SplitShard(shardId), AdminResult.Failed.class).reason(); }
+    private String runRefusedSplit(int shardId) {
+        return scenario.cluster
+                .runCommand(new AdminCommand.SplitShard(shardId), AdminResult.Failed.class)
+                .reason();
+    }
 
     private List<Integer> countRows() {
-        return Stream.of(RowTables.PAGES, RowTables.DELETIONS, RowTables.HEADS, RowTables.CHUNKS, RowTables.PERMANENT_REQUESTS)
-            .map(table -> scenario.getPrimary(0).getDisk().listRows(table).size()).toList();
+        return Stream.of(
+                        RowTables.PAGES,
+                        RowTables.DELETIONS,
+                        RowTables.HEADS,
+                        RowTables.CHUNKS,
+                        RowTables.PERMANENT_REQUESTS)
+                .map(table -> scenario.getPrimary(0).getDisk().listRows(table).size())
+                .toList();
     }
 }

@@ -33,7 +33,8 @@ class TradeRestoreTest extends TradeFixture {
                 .getArchive()
                 .getObjects()
                 .putAll(scenario.cluster.getArchive().getObjects());
-        target.cluster.runCommand(new AdminCommand.RestoreArchive(source, List.of(), List.of()), AdminResult.Done.class);
+        target.cluster.runCommand(
+                new AdminCommand.RestoreArchive(source, List.of(), List.of()), AdminResult.Done.class);
         target.cluster.getHosts().forEach(Host::startProcess);
 
         List<String> view = List.of("TXN", "3", "HGET", sellerKey, "sword", "2", "GET", buyerKey);

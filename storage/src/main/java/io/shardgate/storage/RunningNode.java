@@ -263,8 +263,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case StartMove start when moves != null -> moves.startMove(start.plan());
             case AbortMove abort when moves != null -> moves.abortMove(abort.plan(), abort.reason());
             case ControlMessage.DecisionNotice notice -> scrubber.logDecision(notice, roles.findServingPrimary());
-            case ControlMessage.SplitRequest request -> new SplitResponder(context, data, roles).handleRequest(sender, request);
-case PoolNotice notice -> pools.handleNotice(notice);
+            case ControlMessage.SplitRequest request ->
+                new SplitResponder(context, data, roles).handleRequest(sender, request);
+            case PoolNotice notice -> pools.handleNotice(notice);
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             default -> {}
         }
@@ -351,7 +352,8 @@ case PoolNotice notice -> pools.handleNotice(notice);
         }
         repairs.handleTick();
         roles.verifyStores();
-        recovery.handleTick(); data.state().getChildStores().handleTick();
+        recovery.handleTick();
+        data.state().getChildStores().handleTick();
         backup.handleTick();
         scrubber.handleTick(servingPrimary);
         exports.updateExports();
@@ -363,7 +365,10 @@ case PoolNotice notice -> pools.handleNotice(notice);
                                 role instanceof Primary primary
                                         ? primary.getRetainedIndex()
                                         : repairs.getPeerReports().getRetainedIndex()),
-                        Math.min(repairs.getRetainedIndex(), data.state().getChildStores().getRetainedIndex())); if (logRotation.rotateIfDue() && servingPrimary != null) {
+                        Math.min(
+                                repairs.getRetainedIndex(),
+                                data.state().getChildStores().getRetainedIndex()));
+        if (logRotation.rotateIfDue() && servingPrimary != null) {
             servingPrimary.refreshCommitLatency();
         }
         unusedStores.handleTick();

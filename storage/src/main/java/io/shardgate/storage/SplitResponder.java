@@ -1,19 +1,20 @@
 package io.shardgate.storage;
 
 import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.runtime.ByteSizes;
-import io.shardgate.storage.state.MemberData;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
-import io.shardgate.core.message.ControlMessage;
+import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.storage.replication.RestartSkips;
-import io.shardgate.core.runtime.Peer;
-import io.shardgate.storage.state.ShardState;
 import io.shardgate.storage.state.GroupState;
-import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardState;
+
 /** Takes a member's part in a split. Invariant: the committed state that permits a Split is also the state in which it takes effect. */
 record SplitResponder(NodeContext context, MemberData data, RoleManager roles) {
     void handleRequest(Peer coordinator, ControlMessage.SplitRequest request) {
@@ -23,15 +24,23 @@ record SplitResponder(NodeContext context, MemberData data, RoleManager roles) {
             return;
         }
         String refusal = shard.isSplitAppended() ? "" : findRefusal(shard);
-        boolean isReady = refusal.isEmpty() && !shard.hasDamagedMember() && !data.compactor().isSuspended() && !state.isChangingStores()
-            && state.getChildStores().prepareSplit(shard);
+        boolean isReady = refusal.isEmpty()
+                && !shard.hasDamagedMember()
+                && !data.compactor().isSuspended()
+                && !state.isChangingStores()
+                && state.getChildStores().prepareSplit(shard);
         Primary primary = roles.findServingPrimary();
-        if (isReady && request.isSwitchDue() && primary != null && !shard.isSplitAppended() && !hasUncommittedControlEntry()) {
+        if (isReady
+                && request.isSwitchDue()
+                && primary != null
+                && !shard.isSplitAppended()
+                && !hasUncommittedControlEntry()) {
             RestartSkips.appendSkipIfDue(primary, shard);
             shard.markSplitAppended();
             primary.appendControlEntry(new ControlEntry.Split(request.route()));
         }
-        coordinator.sendMessage(new ControlMessage.SplitReply(request.route(), data.member().getIncarnation(), isReady, refusal));
+        coordinator.sendMessage(
+                new ControlMessage.SplitReply(request.route(), data.member().getIncarnation(), isReady, refusal));
     }
 
     private String findRefusal(ShardState shard) {
@@ -40,14 +49,19 @@ record SplitResponder(NodeContext context, MemberData data, RoleManager roles) {
             return "its replicas differ; run 'shard resolve' first";
         } else if (shard.getReplica().mayHaveFormat1Rows()) {
             return "its rows are still being converted from format 1";
-        } else if (context.space().getLevel() != SpaceLevel.NORMAL || !context.space().hasSpaceForCopies(sizeBytes)) {
-            return data.member().getNodeId() + " lacks the free disk space to rewrite its " + ByteSizes.formatSize(sizeBytes);
+        } else if (context.space().getLevel() != SpaceLevel.NORMAL
+                || !context.space().hasSpaceForCopies(sizeBytes)) {
+            return data.member().getNodeId() + " lacks the free disk space to rewrite its "
+                    + ByteSizes.formatSize(sizeBytes);
         }
         return "";
     }
 
     private boolean hasUncommittedControlEntry() {
-        return data.log().listEntries(data.state().getCommitIndex() + 1, data.log().getLastIndex(), Long.MAX_VALUE).stream()
-            .anyMatch(entry -> !ShardWrite.isWrite(entry.payload()));
+        return data
+                .log()
+                .listEntries(data.state().getCommitIndex() + 1, data.log().getLastIndex(), Long.MAX_VALUE)
+                .stream()
+                .anyMatch(entry -> !ShardWrite.isWrite(entry.payload()));
     }
 }

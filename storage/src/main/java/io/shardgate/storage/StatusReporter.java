@@ -186,7 +186,8 @@ final class StatusReporter {
                     shard.getWriteCount(),
                     hasChanged || shard.getPhase().isMoveSource() ? moves.findProgress(shard) : null,
                     shard.getScannedKeyCount(),
-                    hasChanged ? shard.getLostRanges() : List.of(), shard.isTrimPending()));
+                    hasChanged ? shard.getLostRanges() : List.of(),
+                    shard.isTrimPending()));
         }
         return reports;
     }

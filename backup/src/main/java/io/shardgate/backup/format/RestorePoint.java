@@ -1,17 +1,17 @@
 package io.shardgate.backup.format;
 
-import java.util.TreeMap;
-import io.shardgate.protocol.ShardIds;
-import java.util.Map;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.UnknownPoolException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +42,25 @@ public record RestorePoint(
             @Tag(5) @Nullable ArchivedCheckpoint checkpoint,
             @Tag(6) long segmentBytes) {
         /** Returns this chain as the start of that of a descendant. */
-public ShardChain passToDescendant(int descendantId) {
- return new ShardChain(descendantId, firstSequence, sequence, lostRanges, checkpoint == null ? null
-   : new ArchivedCheckpoint(checkpoint.checkpointId(), checkpoint.byteCount(), checkpoint.timeMillis(), checkpoint.ancestorLevel() + ShardIds.getDepth(descendantId) - ShardIds.getDepth(shardId)), segmentBytes);
-}
+        public ShardChain passToDescendant(int descendantId) {
+            return new ShardChain(
+                    descendantId,
+                    firstSequence,
+                    sequence,
+                    lostRanges,
+                    checkpoint == null
+                            ? null
+                            : new ArchivedCheckpoint(
+                                    checkpoint.checkpointId(),
+                                    checkpoint.byteCount(),
+                                    checkpoint.timeMillis(),
+                                    checkpoint.ancestorLevel()
+                                            + ShardIds.getDepth(descendantId)
+                                            - ShardIds.getDepth(shardId)),
+                    segmentBytes);
+        }
 
-/** Returns {@code otherSequence} if it is in this history, and otherwise the last sequence before it that is. */
+        /** Returns {@code otherSequence} if it is in this history, and otherwise the last sequence before it that is. */
         public long findKeptSequence(long otherSequence) {
             for (SequenceRange range : lostRanges) {
                 if (range.first() <= otherSequence && otherSequence <= range.last()) {
@@ -64,36 +77,47 @@ public ShardChain passToDescendant(int descendantId) {
     }
 
     /**
- * {@code byteCount} is the size of the uncompressed rows.
- *
- * @param ancestorLevel the number of splits between the shard that was uploaded and that of the chain
- */
+     * {@code byteCount} is the size of the uncompressed rows.
+     *
+     * @param ancestorLevel the number of splits between the shard that was uploaded and that of the chain
+     */
     public record ArchivedCheckpoint(
             @Tag(1) long checkpointId,
             @Tag(2) long byteCount,
-            @Tag(3) long timeMillis, @Tag(4) int ancestorLevel) {
-public ArchivedCheckpoint(long checkpointId, long byteCount, long timeMillis) { this(checkpointId, byteCount, timeMillis, 0); } }
+            @Tag(3) long timeMillis,
+            @Tag(4) int ancestorLevel) {
+        public ArchivedCheckpoint(long checkpointId, long byteCount, long timeMillis) {
+            this(checkpointId, byteCount, timeMillis, 0);
+        }
+    }
 
     public record ArchivedLog(@Tag(1) int groupId, @Tag(2) long lastIndex) {}
 
     /** Returns the chain of the shard of {@code key}, unless the cluster lacked the key's pool. */
     public Optional<ShardChain> findChainOfKey(long clusterId, byte[] key) {
-        try { int shardId = createPoolTable(clusterId).computeShardId(key);
+        try {
+            int shardId = createPoolTable(clusterId).computeShardId(key);
             return shards.stream().filter(chain -> chain.shardId() == shardId).findFirst();
         } catch (UnknownPoolException e) {
             return Optional.empty();
         }
     }
 
+    public List<Integer> listShardIds() {
+        return shards.stream().map(ShardChain::shardId).toList();
+    }
 
-public List<Integer> listShardIds() { return shards.stream().map(ShardChain::shardId).toList(); }
+    public PoolTable createPoolTable(long clusterId) {
+        return new PoolCatalog(pools, null)
+                .extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId)))
+                .withShards(listShardIds());
+    }
 
-public PoolTable createPoolTable(long clusterId) {
- return new PoolCatalog(pools, null).extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId))).withShards(listShardIds()); }
-
-/** Returns the sequence from which {@code shards} need the objects of each shard, their ancestors included. */
-public static Map<Integer, Long> computeFirstSequences(List<ShardChain> shards) {
- Map<Integer, Long> firstSequences = new TreeMap<>();
- shards.forEach(chain -> ShardIds.streamPath(chain.shardId()).forEach(shardId -> firstSequences.merge(shardId, chain.firstSequence(), Math::min)));
- return firstSequences; }
+    /** Returns the sequence from which {@code shards} need the objects of each shard, their ancestors included. */
+    public static Map<Integer, Long> computeFirstSequences(List<ShardChain> shards) {
+        Map<Integer, Long> firstSequences = new TreeMap<>();
+        shards.forEach(chain -> ShardIds.streamPath(chain.shardId())
+                .forEach(shardId -> firstSequences.merge(shardId, chain.firstSequence(), Math::min)));
+        return firstSequences;
+    }
 }

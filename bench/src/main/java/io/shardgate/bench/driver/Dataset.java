@@ -27,7 +27,8 @@ public final class Dataset {
     private static final int MAX_VALUE_BYTES = 8 << 20;
     private static final int MAX_PLAYER_BYTES = 2 << 20;
 
-    private final Parameters parameters; private final KnownShards knownShards = new KnownShards();
+    private final Parameters parameters;
+    private final KnownShards knownShards = new KnownShards();
     private final int attributeBytes;
     private final int writerId;
     private final Items items;
@@ -113,11 +114,16 @@ public final class Dataset {
     }
 
     public int computeShardId(int playerId, int shardCount) {
-        return Slots.getShardId(Slots.computeSlot(encodeHashTag(playerId)), shardCount); }
+        return Slots.getShardId(Slots.computeSlot(encodeHashTag(playerId)), shardCount);
+    }
 
-byte[] encodeHashTag(int playerId) { return (parameters.name + ":" + playerId).getBytes(US_ASCII); }
+    byte[] encodeHashTag(int playerId) {
+        return (parameters.name + ":" + playerId).getBytes(US_ASCII);
+    }
 
-public KnownShards getKnownShards() { return knownShards; }
+    public KnownShards getKnownShards() {
+        return knownShards;
+    }
 
     /** Returns the shared array of which attributes and saved games are ranges. Do not change it. */
     public byte[] getContent() {

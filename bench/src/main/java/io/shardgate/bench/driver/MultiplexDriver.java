@@ -1,6 +1,5 @@
 package io.shardgate.bench.driver;
 
-import org.jspecify.annotations.Nullable;
 import io.shardgate.bench.driver.Driver.DriverSession;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.client.Callback;
@@ -15,6 +14,7 @@ import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.command.PoolTable;
 import java.io.IOException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Uses the Java client library. By default each I/O thread connects to up to eight routers. */
 public final class MultiplexDriver implements Driver {
@@ -22,7 +22,9 @@ public final class MultiplexDriver implements Driver {
 
     private final ShardgateClient client;
     private final GameCommands commands;
-    private final int shardCount; private final KnownShards knownShards; private volatile @Nullable PoolTable recordedPools;
+    private final int shardCount;
+    private final KnownShards knownShards;
+    private volatile @Nullable PoolTable recordedPools;
 
     public static final class MultiplexFactory implements Factory {
         @Override
@@ -46,7 +48,8 @@ public final class MultiplexDriver implements Driver {
         }
     }
 
-    private MultiplexDriver(ShardgateClient client, Dataset dataset, int shardCount) { this.knownShards = dataset.getKnownShards();
+    private MultiplexDriver(ShardgateClient client, Dataset dataset, int shardCount) {
+        this.knownShards = dataset.getKnownShards();
         this.shardCount = shardCount;
         this.client = client;
         this.commands = new GameCommands(dataset);
@@ -67,7 +70,6 @@ public final class MultiplexDriver implements Driver {
         }
     }
 
-    
     static int countShards(ShardgateClient client, Dataset dataset) {
         String poolName = dataset.getParameters().extractPoolName();
         return poolName.isEmpty()
@@ -116,14 +118,19 @@ public final class MultiplexDriver implements Driver {
     }
 
     private void recordSplits() {
- PoolTable pools = client.getPools();
- if (!pools.equals(recordedPools)) { pools.listShardIds().forEach(shardId -> knownShards.addShard(pools, shardId)); recordedPools = pools; } }
+        PoolTable pools = client.getPools();
+        if (!pools.equals(recordedPools)) {
+            pools.listShardIds().forEach(shardId -> knownShards.addShard(pools, shardId));
+            recordedPools = pools;
+        }
+    }
 
-private record ReplyHandler(Request request, MultiplexDriver driver)
+    private record ReplyHandler(Request request, MultiplexDriver driver)
             implements ReplyDecoder<Answer>, Callback<Answer> {
         @Override
         public Answer decodeReply(RespReplyParser reply) {
-            driver.recordSplits(); return driver.commands.decodeAnswer(request, reply);
+            driver.recordSplits();
+            return driver.commands.decodeAnswer(request, reply);
         }
 
         @Override

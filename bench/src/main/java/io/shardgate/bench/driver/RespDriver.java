@@ -1,6 +1,5 @@
 package io.shardgate.bench.driver;
 
-import io.shardgate.protocol.SessionToken;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -10,6 +9,7 @@ import io.shardgate.bench.driver.Driver.DriverSession;
 import io.shardgate.client.ClientSettings;
 import io.shardgate.client.RetryCounts;
 import io.shardgate.client.ShardgateClient;
+import io.shardgate.protocol.SessionToken;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,8 @@ public final class RespDriver implements Driver {
     private final EventLoopGroup eventLoops;
     private final List<RespConnectionPool> pools = new ArrayList<>();
     private final RetryCounts retryCounts = new RetryCounts();
-    private final int shardCount; private final SessionToken.EntryVisitor entryListener;
+    private final int shardCount;
+    private final SessionToken.EntryVisitor entryListener;
 
     public static final class RespFactory implements Factory {
         @Override
@@ -37,12 +38,22 @@ public final class RespDriver implements Driver {
             try (ShardgateClient client = MultiplexDriver.connectClient(settings)) {
                 int count = connectionCount == 0 ? DEFAULT_CONNECTION_COUNT : connectionCount;
                 return new RespDriver(
-                        settings, count, new GameCommands(dataset), MultiplexDriver.countShards(client, dataset), (shardId, _) -> dataset.getKnownShards().addShard(client.getPools(), shardId));
+                        settings,
+                        count,
+                        new GameCommands(dataset),
+                        MultiplexDriver.countShards(client, dataset),
+                        (shardId, _) -> dataset.getKnownShards().addShard(client.getPools(), shardId));
             }
         }
     }
 
-    private RespDriver(ClientSettings settings, int connectionCount, GameCommands commands, int shardCount, SessionToken.EntryVisitor entryListener) { this.entryListener = entryListener;
+    private RespDriver(
+            ClientSettings settings,
+            int connectionCount,
+            GameCommands commands,
+            int shardCount,
+            SessionToken.EntryVisitor entryListener) {
+        this.entryListener = entryListener;
         this.shardCount = shardCount;
         int threadCount = settings.getThreadCount();
         eventLoops = new MultiThreadIoEventLoopGroup(

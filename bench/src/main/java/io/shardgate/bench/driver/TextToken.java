@@ -8,17 +8,23 @@ import java.util.Arrays;
 final class TextToken {
     private static final byte[] NEW = SessionToken.NEW.getBytes(StandardCharsets.US_ASCII);
 
-    private final SessionToken.EntryVisitor entryListener; private byte[] text = NEW;
+    private final SessionToken.EntryVisitor entryListener;
+    private byte[] text = NEW;
 
-/** {@code entryListener} gets the entries of each new token. */
-TextToken(SessionToken.EntryVisitor entryListener) { this.entryListener = entryListener; }
+    /** {@code entryListener} gets the entries of each new token. */
+    TextToken(SessionToken.EntryVisitor entryListener) {
+        this.entryListener = entryListener;
+    }
 
     synchronized byte[] getText() {
         return text;
     }
 
     synchronized void updateText(byte[] sentText, byte[] receivedText) {
-        if (!Arrays.equals(receivedText, sentText)) { SessionToken.parseToken(receivedText).visitEntries(entryListener); } if (Arrays.equals(text, sentText)) {
+        if (!Arrays.equals(receivedText, sentText)) {
+            SessionToken.parseToken(receivedText).visitEntries(entryListener);
+        }
+        if (Arrays.equals(text, sentText)) {
             text = receivedText;
         } else if (!Arrays.equals(text, NEW)) {
             text = SessionToken.parseToken(text)

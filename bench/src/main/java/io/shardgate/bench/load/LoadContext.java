@@ -165,7 +165,8 @@ public final class LoadContext {
         return new Operation(
                 generatorIndex,
                 kind,
-                answer.outcome(), dataset.getKnownShards().findShardId(shardId, dataset, request.playerId),
+                answer.outcome(),
+                dataset.getKnownShards().findShardId(shardId, dataset, request.playerId),
                 request.playerId,
                 sessionId,
                 startNanos - originNanos,

@@ -1,10 +1,10 @@
 package io.shardgate.bench.verify;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.history.HistoryHeader;
 import io.shardgate.bench.history.HistoryReader;
 import io.shardgate.bench.history.Operation;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,8 +94,10 @@ public final class HistoryVerifier {
             shards.add(new ArrayList<>());
         }
         Consumer<Operation> collector = operation -> {
-            if (ShardIds.getRootId(operation.shardId()) >= firstShardId && ShardIds.getRootId(operation.shardId()) < endShardId) {
-                shards.get(ShardIds.getRootId(operation.shardId()) - firstShardId).add(operation);
+            if (ShardIds.getRootId(operation.shardId()) >= firstShardId
+                    && ShardIds.getRootId(operation.shardId()) < endShardId) {
+                shards.get(ShardIds.getRootId(operation.shardId()) - firstShardId)
+                        .add(operation);
             }
         };
         readOperations(collector);

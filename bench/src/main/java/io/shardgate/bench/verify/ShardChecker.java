@@ -1,10 +1,10 @@
 package io.shardgate.bench.verify;
 
-import io.shardgate.protocol.ShardIds;
 import static io.shardgate.bench.verify.HistoryVerifier.LIVE_GENERATOR_INDEX;
 
 import io.shardgate.bench.history.Operation;
 import io.shardgate.bench.history.Operation.Kind;
+import io.shardgate.protocol.ShardIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ final class ShardChecker {
 
     private record SessionShard(long sessionId, int shardId) {}
 
-private record SessionPlayer(long sessionId, int playerId) {}
+    private record SessionPlayer(long sessionId, int playerId) {}
 
     ShardChecker(List<Operation> operations, boolean isPartial, Findings findings) {
         this.operations = operations;
@@ -119,7 +119,8 @@ private record SessionPlayer(long sessionId, int playerId) {}
                         new SessionPlayer(reply.sessionId(), reply.playerId()), reply, ShardChecker::selectNewer);
                 // These raise the token past every write on the shard that was acknowledged before they began.
                 if (reply.kind() == Kind.FRESH_READ || reply.kind() == Kind.PURCHASE) {
-                    tokenTimeBySession.merge(new SessionShard(reply.sessionId(), reply.shardId()), reply.startNanos(), Math::max);
+                    tokenTimeBySession.merge(
+                            new SessionShard(reply.sessionId(), reply.shardId()), reply.startNanos(), Math::max);
                 }
             }
             long firstStartNanos =
@@ -139,7 +140,11 @@ private record SessionPlayer(long sessionId, int playerId) {}
                     operation,
                     newestReplies.get(new SessionPlayer(operation.sessionId(), operation.playerId())),
                     firstStartNanos,
-                    ShardIds.streamPath(operation.shardId()).mapToLong(shardId -> tokenTimeBySession.getOrDefault(new SessionShard(operation.sessionId(), shardId), NO_TIME)).max().orElseThrow());
+                    ShardIds.streamPath(operation.shardId())
+                            .mapToLong(shardId -> tokenTimeBySession.getOrDefault(
+                                    new SessionShard(operation.sessionId(), shardId), NO_TIME))
+                            .max()
+                            .orElseThrow());
         }
     }
 

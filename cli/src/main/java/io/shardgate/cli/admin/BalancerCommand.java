@@ -34,12 +34,19 @@ public final class BalancerCommand {
         executeAndPrint(admin, new AdminCommand.SetBalancer(false));
     }
 
-    @Command(name = "split", description = "Allow or forbid automatic splits by size and load, while the balancer is on.")
-void setAutomaticSplits(@Parameters(paramLabel = "on|off", description = "The new setting.") String setting, @Mixin AdminOptions admin) {
- if (!setting.equals("on") && !setting.equals("off")) { throw new CliException("balancer split got '" + setting + "', expected 'on' or 'off'"); }
- executeAndPrint(admin, new AdminCommand.SetAutomaticSplits(setting.equals("on"))); }
+    @Command(
+            name = "split",
+            description = "Allow or forbid automatic splits by size and load, while the balancer is on.")
+    void setAutomaticSplits(
+            @Parameters(paramLabel = "on|off", description = "The new setting.") String setting,
+            @Mixin AdminOptions admin) {
+        if (!setting.equals("on") && !setting.equals("off")) {
+            throw new CliException("balancer split got '" + setting + "', expected 'on' or 'off'");
+        }
+        executeAndPrint(admin, new AdminCommand.SetAutomaticSplits(setting.equals("on")));
+    }
 
-@Command(name = "status", description = "Show the imbalance and the balancer's last decision.")
+    @Command(name = "status", description = "Show the imbalance and the balancer's last decision.")
     void showBalancer(@Mixin AdminOptions admin) {
         executeAndPrint(admin, new AdminCommand.GetBalancer());
     }

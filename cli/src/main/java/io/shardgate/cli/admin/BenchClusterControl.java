@@ -1,12 +1,8 @@
 package io.shardgate.cli.admin;
 
-import java.util.TreeMap;
-import io.shardgate.server.ServerProcess;
-import io.shardgate.core.topology.MoveState;
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.cli.process.Role;
 import io.shardgate.bench.ClusterControl;
 import io.shardgate.cli.local.LocalCluster;
+import io.shardgate.cli.process.Role;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
@@ -14,6 +10,9 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.topology.MoveState;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.server.ServerProcess;
 import io.shardgate.transport.HostPort;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -94,20 +94,35 @@ public final class BenchClusterControl implements ClusterControl {
                                 Objects.requireNonNullElse(group.asyncFollower(), ""),
                                 group.isHealthy()))
                         .toList(),
-                List.copyOf(shards.stream().collect(Collectors.toMap(shard -> ShardIds.getRootId(shard.shardId()), ClusterStatus.ShardStatus::groupId, (first, _) -> first, TreeMap::new)).values()));
+                List.copyOf(shards.stream()
+                        .collect(Collectors.toMap(
+                                shard -> ShardIds.getRootId(shard.shardId()),
+                                ClusterStatus.ShardStatus::groupId,
+                                (first, _) -> first,
+                                TreeMap::new))
+                        .values()));
     }
 
     @Override
     public MoveState moveShard(MoveRequest request, Consumer<MoveState> listener) throws IOException {
         List<Integer> childIds = callCoordinator(AdminSession::getStatus).shards().stream()
- .filter(shard -> !ShardIds.isRoot(shard.shardId()) && ShardIds.containsShard(request.shardId(), shard.shardId()) && shard.groupId() != request.targetGroupId())
- .map(ClusterStatus.ShardStatus::shardId).toList();
-MoveState state = moveUnsplitShard(childIds.isEmpty() ? request.shardId() : childIds.getFirst(), request, listener);
-for (int index = 1; index < childIds.size() && state.isCompleted(); index++) { state = moveUnsplitShard(childIds.get(index), request, listener); }
-return state; }
+                .filter(shard -> !ShardIds.isRoot(shard.shardId())
+                        && ShardIds.containsShard(request.shardId(), shard.shardId())
+                        && shard.groupId() != request.targetGroupId())
+                .map(ClusterStatus.ShardStatus::shardId)
+                .toList();
+        MoveState state =
+                moveUnsplitShard(childIds.isEmpty() ? request.shardId() : childIds.getFirst(), request, listener);
+        for (int index = 1; index < childIds.size() && state.isCompleted(); index++) {
+            state = moveUnsplitShard(childIds.get(index), request, listener);
+        }
+        return state;
+    }
 
-private MoveState moveUnsplitShard(int shardId, MoveRequest request, Consumer<MoveState> listener) throws IOException {
-var command = new AdminCommand.MoveShard(shardId,
+    private MoveState moveUnsplitShard(int shardId, MoveRequest request, Consumer<MoveState> listener)
+            throws IOException {
+        var command = new AdminCommand.MoveShard(
+                shardId,
                 request.targetGroupId(),
                 request.maxFreeze().toNanos(),
                 request.copyBytesPerSecond(),

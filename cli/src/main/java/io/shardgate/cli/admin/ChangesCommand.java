@@ -1,7 +1,5 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.protocol.Slots;
-import io.shardgate.protocol.command.PoolTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.backup.WriteFeed;
@@ -12,6 +10,8 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.server.history.DecodedWrite;
 import io.shardgate.server.history.HashTag;
 import io.shardgate.server.history.WriteDecoders;
@@ -63,9 +63,9 @@ public final class ChangesCommand implements Callable<Integer> {
     private final Writer output = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
 
     /** The shards of the point that is being printed. */
-private PoolTable pools = PoolTable.createInitial(0, 1);
+    private PoolTable pools = PoolTable.createInitial(0, 1);
 
-private final class LinePrinter implements WriteFeed.Listener {
+    private final class LinePrinter implements WriteFeed.Listener {
         private final WriteDecoders decoders;
 
         LinePrinter(WriteDecoders decoders) {
@@ -117,7 +117,10 @@ private final class LinePrinter implements WriteFeed.Listener {
         WriteFeed feed = new WriteFeed(
                 archive,
                 archive.readPoint(names.get(baseIndex)),
-                new LinePrinter(new WriteDecoders(archive, (shardId, key) -> (tag == null || tag.isTagOf(key)) && pools.getSlots(shardId).containsSlot(Slots.computeSlot(key)))));
+                new LinePrinter(new WriteDecoders(
+                        archive,
+                        (shardId, key) -> (tag == null || tag.isTagOf(key))
+                                && pools.getSlots(shardId).containsSlot(Slots.computeSlot(key)))));
         if (position != null) {
             feed.skipWrites(
                     archive.readPoint(names.get(baseIndex + 1)),
@@ -139,7 +142,8 @@ private final class LinePrinter implements WriteFeed.Listener {
             throws IOException {
         try {
             for (PointName name : names) {
-                RestorePoint point = archive.readPoint(name); pools = point.createPoolTable(archive.clusterId());
+                RestorePoint point = archive.readPoint(name);
+                pools = point.createPoolTable(archive.clusterId());
                 for (ShardChain chain : tag == null
                         ? point.shards()
                         : point.findChainOfKey(archive.clusterId(), tag.createKey()).stream()

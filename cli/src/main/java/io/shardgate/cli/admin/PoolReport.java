@@ -22,14 +22,16 @@ final class PoolReport {
                         GroupStatus::groupId, group -> Objects.requireNonNullElse(group.region(), "none")));
         Table table = new Table("POOL", "SHARDS", "BOUND TO", "SHARDS BY REGION", "SIZE", "READS/S", "WRITES/S");
         for (PoolStatus pool : status.pools()) {
-            List<ShardStatus> shards =
-                    status.shards().stream().filter(shard -> shard.pool().equals(pool.name())).toList();
+            List<ShardStatus> shards = status.shards().stream()
+                    .filter(shard -> shard.pool().equals(pool.name()))
+                    .toList();
             Map<String, Integer> countsByRegion = new TreeMap<>();
             shards.forEach(shard ->
                     countsByRegion.merge(regionsByGroupId.getOrDefault(shard.groupId(), "none"), 1, Integer::sum));
             table.addRow(
                     pool.name(),
-                    pool.firstShardId() + "-" + (pool.firstShardId() + pool.shardCount() - 1) + (shards.size() > pool.shardCount() ? ", split into " + shards.size() : ""),
+                    pool.firstShardId() + "-" + (pool.firstShardId() + pool.shardCount() - 1)
+                            + (shards.size() > pool.shardCount() ? ", split into " + shards.size() : ""),
                     pool.region(),
                     countsByRegion.entrySet().stream().map(Object::toString).collect(Collectors.joining(", ")),
                     Units.formatSize(

@@ -64,7 +64,8 @@ final class RestoreArchiveCommand implements Callable<Integer> {
             RestoreSource source = new RestoreSource(archiveOptions.getUrl(), archive.clusterId(), name.formatName());
             String restoreTime = RestoreWindow.formatTime(name.timeMillis());
             String summary = session.executeCommand(
-                                    new AdminCommand.RestoreArchive(source, point.pools(), point.listShardIds()), AdminResult.Done.class)
+                                    new AdminCommand.RestoreArchive(source, point.pools(), point.listShardIds()),
+                                    AdminResult.Done.class)
                             .summary()
                     + ", as of " + restoreTime;
             admin.printResult(

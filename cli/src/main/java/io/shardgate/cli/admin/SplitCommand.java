@@ -1,9 +1,9 @@
 package io.shardgate.cli.admin;
 
 import io.shardgate.cli.text.Output;
+import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.protocol.ShardIds;
-import io.shardgate.core.admin.AdminCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +19,8 @@ public final class SplitCommand implements Runnable {
 
     @Override
     public void run() {
-        String summary = admin.executeCommand(new AdminCommand.SplitShard(shardId), AdminResult.Done.class).summary();
+        String summary = admin.executeCommand(new AdminCommand.SplitShard(shardId), AdminResult.Done.class)
+                .summary();
         ObjectNode json = Output.createObject().put("summary", summary).put("shard", shardId);
         ShardIds.listChildIds(shardId).forEach(json.putArray("children")::add);
         admin.printResult(json, summary);

@@ -84,7 +84,8 @@ final class StatusReport {
                 balancer.isEnabled() ? "on" : "off",
                 balancer.imbalance(),
                 balancer.isEnabled() ? "; " + balancer.lastDecision() : "",
-                balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds(), balancer.isSplitEnabled() ? "on" : "off");
+                balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds(),
+                balancer.isSplitEnabled() ? "on" : "off");
     }
 
     private static String formatGroups(List<GroupStatus> groups) {

@@ -45,13 +45,14 @@ public record RequestRecord(long digest, long sequence, byte[] reply) {
     }
 
     /** Requires {@link #hasHashTag}. */
-public static byte[] readHashTag(byte[] permanentRow) {
- ByteBuffer input = ByteBuffer.wrap(permanentRow).position(2 * Long.BYTES + 1);
- byte[] hashTag = new byte[RowNumbers.readInt(input)];
- input.get(hashTag);
- return hashTag; }
+    public static byte[] readHashTag(byte[] permanentRow) {
+        ByteBuffer input = ByteBuffer.wrap(permanentRow).position(2 * Long.BYTES + 1);
+        byte[] hashTag = new byte[RowNumbers.readInt(input)];
+        input.get(hashTag);
+        return hashTag;
+    }
 
-/** Sets the sequence in a result of {@link #encodeRow}. */
+    /** Sets the sequence in a result of {@link #encodeRow}. */
     public static void replaceSequence(byte[] key, byte[] row, long sequence) {
         ByteBuffer.wrap(row).putLong(isShort(key) ? Integer.BYTES : Long.BYTES + 1, sequence);
     }

@@ -50,7 +50,9 @@ public final class ChangeDecoder {
         List<RowChange> pageChanges = new ArrayList<>();
         for (RowChange change : changes) {
             boolean hasValue = change.kind() != RowChange.Kind.DELETE && change.kind() != RowChange.Kind.DISCARD_RANGE;
-            if (change.key()[0] == RowTables.HEADS && change.kind() != RowChange.Kind.DISCARD_RANGE && !KeyLock.isLockChange(change)) {
+            if (change.key()[0] == RowTables.HEADS
+                    && change.kind() != RowChange.Kind.DISCARD_RANGE
+                    && !KeyLock.isLockChange(change)) {
                 applyHeadChange(
                         keys.computeIfAbsent(RowKeys.copyKeyName(change.key()), _ -> new ChangedKey()),
                         change,

@@ -1,10 +1,10 @@
 package io.shardgate.commands.transaction;
 
-import io.shardgate.protocol.SlotRange;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.topology.UnresolvedTransaction;
+import io.shardgate.protocol.SlotRange;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.DataCommand;
@@ -88,6 +88,9 @@ public final class TransactionRows {
                 .array();
     }
 
-/** Returns whether the row of {@code key} belongs to a slot outside {@code slots}. The marker belongs to every slot. */
-public static boolean isForeign(byte[] key, SlotRange slots) { return key.length > MARKER_KEY.length && !slots.containsSlot(ByteBuffer.wrap(key).getShort(1)); }
+    /** Returns whether the row of {@code key} belongs to a slot outside {@code slots}. The marker belongs to every slot. */
+    public static boolean isForeign(byte[] key, SlotRange slots) {
+        return key.length > MARKER_KEY.length
+                && !slots.containsSlot(ByteBuffer.wrap(key).getShort(1));
+    }
 }

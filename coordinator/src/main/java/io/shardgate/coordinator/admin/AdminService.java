@@ -270,8 +270,8 @@ public final class AdminService {
             case CancelDrain cancel -> moves.cancelDrain(cancel);
             case MoveShard move -> moves.moveShard(requestId, move);
             case AdminCommand.SplitShard split -> moves.splitShard(requestId, split.shardId());
-case AdminCommand.SetAutomaticSplits set -> balancer.setAutomaticSplits(set.isEnabled());
-case GetMove get -> moves.getMove(get.moveId());
+            case AdminCommand.SetAutomaticSplits set -> balancer.setAutomaticSplits(set.isEnabled());
+            case GetMove get -> moves.getMove(get.moveId());
             case AwaitMove await -> moves.getMove(await.moveId());
             case ListMoves _ -> moves.listMoves();
             case CancelMove cancel -> moves.cancelMove(cancel);
@@ -287,7 +287,8 @@ case GetMove get -> moves.getMove(get.moveId());
     /** Returns whether the command would draw a wrong conclusion from a node that has not reported yet. */
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
-            case AdminCommand.RestoreArchive _, AdminCommand.SplitShard _ -> true; case AdminCommand.RebalanceGroups _ -> true;
+            case AdminCommand.RestoreArchive _, AdminCommand.SplitShard _ -> true;
+            case AdminCommand.RebalanceGroups _ -> true;
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case ResolveShard _, ResumeGroups _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.metadata.RequestLog.Pinning;
 import io.shardgate.coordinator.move.MoveTracker;
@@ -18,6 +17,7 @@ import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.MoveStatus.Initiator;
+import io.shardgate.core.codec.FormatLevels;
 
 /** The subcommands of {@code balancer}. */
 public final class BalancerCommands {
@@ -37,10 +37,15 @@ public final class BalancerCommands {
     }
 
     AdminResult setAutomaticSplits(boolean isEnabled) throws AdminCommandException {
- if (isEnabled && !tracker.splits.isSupported()) { throw new AdminCommandException("splits need formatLevel=" + FormatLevels.SHARD_SPLITS + "; run 'cluster upgrade' first"); }
- state.saveCluster(state.getRecord().withAutomaticSplits(isEnabled)); return getBalancer(); }
+        if (isEnabled && !tracker.splits.isSupported()) {
+            throw new AdminCommandException(
+                    "splits need formatLevel=" + FormatLevels.SHARD_SPLITS + "; run 'cluster upgrade' first");
+        }
+        state.saveCluster(state.getRecord().withAutomaticSplits(isEnabled));
+        return getBalancer();
+    }
 
-AdminResult getBalancer() {
+    AdminResult getBalancer() {
         return new AdminResult.Balancer(balancer.getStatus());
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.coordinator.balance.MoveScheduler;
 import io.shardgate.coordinator.metadata.RequestLog;
 import io.shardgate.coordinator.move.MoveTargets;
@@ -21,6 +20,7 @@ import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.MoveStatus.Initiator;
 import io.shardgate.core.topology.MoveProgress.Phase;
+import io.shardgate.protocol.ShardIds;
 import java.util.List;
 
 /** The commands that move and split shards. Each may be executed any number of times. */
@@ -64,22 +64,30 @@ public final class MoveCommands {
     }
 
     AdminResult splitShard(long requestId, int shardId) throws AdminCommandException {
- boolean hasStarted = state.requestLog.findOperation(requestId) != null;
- if (hasStarted && state.isSplit(shardId)) {
-  return state.listOverlappingShards(shardId).stream().allMatch(Shard::isActivated)
-    ? new Done("Split shard " + shardId + " into the shards " + ShardIds.getChildId(shardId, 0) + " and " + ShardIds.getChildId(shardId, 1))
-    : new Pending("the children of shardId=" + shardId + " are not served yet");
- }
- Shard shard = state.requireShard(shardId);
- for (String refusal : List.of(tracker.splits.findRefusal(shard), tracker.splits.findMemberRefusal(shard, requestId))) {
-  if (!refusal.isEmpty()) { throw new AdminCommandException("shardId=" + shardId + " cannot be split: " + refusal); }
- }
- if (!hasStarted) { state.requestLog.startOperation(requestId, new RequestLog.Splitting(shardId)); }
- if (tracker.splits.findWaitReason(shard).isEmpty()) { tracker.splits.startSplit(shard, requestId); }
- return new Pending(tracker.splits.findWaitReason(shard));
-}
+        boolean hasStarted = state.requestLog.findOperation(requestId) != null;
+        if (hasStarted && state.isSplit(shardId)) {
+            return state.listOverlappingShards(shardId).stream().allMatch(Shard::isActivated)
+                    ? new Done("Split shard " + shardId + " into the shards " + ShardIds.getChildId(shardId, 0)
+                            + " and " + ShardIds.getChildId(shardId, 1))
+                    : new Pending("the children of shardId=" + shardId + " are not served yet");
+        }
+        Shard shard = state.requireShard(shardId);
+        for (String refusal :
+                List.of(tracker.splits.findRefusal(shard), tracker.splits.findMemberRefusal(shard, requestId))) {
+            if (!refusal.isEmpty()) {
+                throw new AdminCommandException("shardId=" + shardId + " cannot be split: " + refusal);
+            }
+        }
+        if (!hasStarted) {
+            state.requestLog.startOperation(requestId, new RequestLog.Splitting(shardId));
+        }
+        if (tracker.splits.findWaitReason(shard).isEmpty()) {
+            tracker.splits.startSplit(shard, requestId);
+        }
+        return new Pending(tracker.splits.findWaitReason(shard));
+    }
 
-AdminResult getMove(long moveId) throws AdminCommandException {
+    AdminResult getMove(long moveId) throws AdminCommandException {
         return describeMove(requireMove(moveId));
     }
 

@@ -62,9 +62,14 @@ record StoreProblems(ClusterState state) {
 
     private boolean hasIntactCopy(int shardId) {
         List<Shard> shards = state.listOverlappingShards(shardId);
-return !shards.isEmpty() && shards.stream().allMatch(shard -> {
- Group owner = state.getGroups().get(shard.getRoute().groupId());
- return owner != null && !owner.listNodes(node -> hasIntactStore(node, shard.id)).isEmpty(); }); }
+        return !shards.isEmpty()
+                && shards.stream().allMatch(shard -> {
+                    Group owner = state.getGroups().get(shard.getRoute().groupId());
+                    return owner != null
+                            && !owner.listNodes(node -> hasIntactStore(node, shard.id))
+                                    .isEmpty();
+                });
+    }
 
     private static boolean hasIntactStore(Node node, int shardId) {
         return node.isVerified() && !node.getStoreHealth().isDamaged(shardId);

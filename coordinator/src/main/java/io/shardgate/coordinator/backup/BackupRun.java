@@ -85,7 +85,8 @@ final class BackupRun {
             if (runningUploadCount > 0) {
                 return;
             }
-            chains.setShards(cut.shardIds()); cut.listShards().forEach(shard -> chains.advanceChain(shard, cut.isComplete() && failure.isEmpty()));
+            chains.setShards(cut.shardIds());
+            cut.listShards().forEach(shard -> chains.advanceChain(shard, cut.isComplete() && failure.isEmpty()));
             uploadedIndexes.keySet().removeIf(context.state::isRemoved);
             List<ShardChain> shards = chains.listChains();
             Map<Integer, Long> indexes = new TreeMap<>(uploadedIndexes);

@@ -1,9 +1,9 @@
 package io.shardgate.coordinator.backup;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.topology.PoolDefinition;
+import io.shardgate.protocol.ShardIds;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +29,9 @@ record ClusterCut(
         Map<Integer, ShardCut> shards = new TreeMap<>();
         groups.values().stream()
                 .flatMap(group -> group.shards().stream())
-// The map may be on the other side of a split.
-.filter(shard -> shardIds.contains(shard.shardId()) || shardIds.stream().noneMatch(shardId -> ShardIds.haveCommonSlots(shardId, shard.shardId())))
+                // The map may be on the other side of a split.
+                .filter(shard -> shardIds.contains(shard.shardId())
+                        || shardIds.stream().noneMatch(shardId -> ShardIds.haveCommonSlots(shardId, shard.shardId())))
                 .forEach(shard -> shards.merge(
                         shard.shardId(),
                         shard,

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,8 +133,7 @@ final class PointCatalog {
     }
 
     private static boolean hasRegression(RestorePoint previous, List<ShardChain> shards) {
-        Map<Integer, Long> firstSequences =
-                RestorePoint.computeFirstSequences(shards);
+        Map<Integer, Long> firstSequences = RestorePoint.computeFirstSequences(shards);
         return previous.shards().stream()
                 .anyMatch(chain -> firstSequences.getOrDefault(chain.shardId(), -1L) < chain.firstSequence());
     }

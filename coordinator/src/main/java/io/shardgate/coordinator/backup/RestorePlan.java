@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.backup;
 
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.FormatRecord;
@@ -20,7 +18,9 @@ import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.RestoreSource;
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.ShardIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,7 +57,8 @@ final class RestorePlan {
         entries.add(ClusterRecord.UNINITIALIZED
                 .withClusterId(clusterId)
                 .withPlacement(List.copyOf(state.getGroups().keySet()))
-                .withBalancer(state.getRecord().isBalancerEnabled()).withAutomaticSplits(!state.isInitialized() || state.getRecord().isSplitEnabled()));
+                .withBalancer(state.getRecord().isBalancerEnabled())
+                .withAutomaticSplits(!state.isInitialized() || state.getRecord().isSplitEnabled()));
         entries.add(new RestoreRecord(
                 clusterId,
                 source,
@@ -72,10 +73,15 @@ final class RestorePlan {
             entries.add(GroupRecord.createInitial(group.id, new Membership(1, members, context.createRandomId())));
         }
         // The route of a child implies the splits of its ancestors.
-List<Integer> groupIds = List.copyOf(state.getGroups().keySet());
-List<Integer> childIds = command.shardIds().stream().filter(shardId -> !ShardIds.isRoot(shardId)).toList();
-for (int index = 0; index < childIds.size(); index++) { entries.add(new StoredMetadata.ShardRecord(new ShardRoute(childIds.get(index), 1, groupIds.get(index % groupIds.size())))); }
-return entries;
+        List<Integer> groupIds = List.copyOf(state.getGroups().keySet());
+        List<Integer> childIds = command.shardIds().stream()
+                .filter(shardId -> !ShardIds.isRoot(shardId))
+                .toList();
+        for (int index = 0; index < childIds.size(); index++) {
+            entries.add(new StoredMetadata.ShardRecord(
+                    new ShardRoute(childIds.get(index), 1, groupIds.get(index % groupIds.size()))));
+        }
+        return entries;
     }
 
     private static List<Long> listDiscardedIds(ClusterState state) {

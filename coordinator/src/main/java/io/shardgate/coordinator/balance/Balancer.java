@@ -124,10 +124,20 @@ public final class Balancer {
                     .findFirst()
                     .orElseGet(() -> describeMeasurement("no move is needed"));
         }
-        HostCopies copies = HostCopies.countRebuildsAndMoves(context, state); listPlannedMoves(models).forEach(planned -> startMove(planned, copies)); if (isRebalancing()) { requireNonNull(rebalance).finishRound(state.getGroups().values(), waitReasons); }
-// A group that is down is missing from its model, together with its shards.
-if (sampler.getRemainingWarmUpMillis() == 0 && state.getGroups().values().stream().allMatch(group -> group.isServing() && (!group.isDraining() || group.getShardIds().isEmpty()))) {
- models.values().forEach(model -> startSplits(new SplitPlanner(state, model, context.getMillis()).planSplitsForSize())); }
+        HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
+        listPlannedMoves(models).forEach(planned -> startMove(planned, copies));
+        if (isRebalancing()) {
+            requireNonNull(rebalance).finishRound(state.getGroups().values(), waitReasons);
+        }
+        // A group that is down is missing from its model, together with its shards.
+        if (sampler.getRemainingWarmUpMillis() == 0
+                && state.getGroups().values().stream()
+                        .allMatch(group -> group.isServing()
+                                && (!group.isDraining() || group.getShardIds().isEmpty()))) {
+            models.values()
+                    .forEach(model ->
+                            startSplits(new SplitPlanner(state, model, context.getMillis()).planSplitsForSize()));
+        }
     }
 
     /** Plans to the end, as if the present state had lasted and each move completed. Changes nothing. */
@@ -179,7 +189,8 @@ if (sampler.getRemainingWarmUpMillis() == 0 && state.getGroups().values().stream
                 getImbalance(),
                 countOwnMoves(),
                 isEnabled ? lastDecision : "the balancer is off",
-                state.shardPins.listShardIds(), state.getRecord().isSplitEnabled());
+                state.shardPins.listShardIds(),
+                state.getRecord().isSplitEnabled());
     }
 
     /** A full disk cannot wait until the load is known. */
@@ -203,8 +214,11 @@ if (sampler.getRemainingWarmUpMillis() == 0 && state.getGroups().values().stream
                         !group.getMoves().isEmpty() && getRegionKey(group).equals(goal.region()))
                 .flatMap(group -> group.getMoves().stream())
                 .toList();
-        boolean isEnabled = state.getRecord().isBalancerEnabled() || isRebalancing(); if (goal.goal() == Goal.LOAD && state.getRecord().isBalancerEnabled() && isAwaitingSplit(model)) { return "waiting for a split, and for the load of its children"; }
-// A source frees its space some time after the end of a move, so each further move for space waits again.
+        boolean isEnabled = state.getRecord().isBalancerEnabled() || isRebalancing();
+        if (goal.goal() == Goal.LOAD && state.getRecord().isBalancerEnabled() && isAwaitingSplit(model)) {
+            return "waiting for a split, and for the load of its children";
+        }
+        // A source frees its space some time after the end of a move, so each further move for space waits again.
         boolean wasActive = (hysteresis.isActive || isRebalancing()) && goal.goal() != Goal.SPACE;
         hysteresis.isActive =
                 wasActive && isEnabled && runningMoves.stream().anyMatch(move -> move.initiator == Initiator.BALANCER);
@@ -220,7 +234,11 @@ if (sampler.getRemainingWarmUpMillis() == 0 && state.getGroups().values().stream
         int formerCount = model.plannedMoves.size();
         boolean isIdle = runningMoves.isEmpty() && formerCount == 0;
         planner.planMoves(isIdle);
-        if (model.plannedMoves.size() == formerCount && !(isIdle && goal.goal() == Goal.LOAD && startSplits(new SplitPlanner(state, model, context.getMillis()).planSplitsForLoad()))) { return isIdle ? describeImpasse(goal) : "waiting for running moves";
+        if (model.plannedMoves.size() == formerCount
+                && !(isIdle
+                        && goal.goal() == Goal.LOAD
+                        && startSplits(new SplitPlanner(state, model, context.getMillis()).planSplitsForLoad()))) {
+            return isIdle ? describeImpasse(goal) : "waiting for running moves";
         }
         hysteresis.isActive = true;
         hysteresis.satisfiedAtMillis = context.getMillis();
@@ -270,24 +288,30 @@ if (sampler.getRemainingWarmUpMillis() == 0 && state.getGroups().values().stream
     }
 
     /** Returns whether any split has started. */
-private boolean startSplits(Stream<SplitPlanner.PlannedSplit> splits) {
- boolean hasStarted = false;
- for (SplitPlanner.PlannedSplit split : splits.toList()) {
-  Shard shard = split.shard();
-  if (state.getRecord().isBalancerEnabled() && state.getRecord().isSplitEnabled() && !state.shardPins.isPinned(shard.id) && !wouldMoveAgain(shard.id, shard.getRoute().groupId()) && tracker.splits.tryStartAutomaticSplit(shard)) {
-   LOGGER.info("shardId={} needs a split: {}", shard.id, split.reason());
-   hasStarted = true;
-  }
- }
- return hasStarted;
-}
+    private boolean startSplits(Stream<SplitPlanner.PlannedSplit> splits) {
+        boolean hasStarted = false;
+        for (SplitPlanner.PlannedSplit split : splits.toList()) {
+            Shard shard = split.shard();
+            if (state.getRecord().isBalancerEnabled()
+                    && state.getRecord().isSplitEnabled()
+                    && !state.shardPins.isPinned(shard.id)
+                    && !wouldMoveAgain(shard.id, shard.getRoute().groupId())
+                    && tracker.splits.tryStartAutomaticSplit(shard)) {
+                LOGGER.info("shardId={} needs a split: {}", shard.id, split.reason());
+                hasStarted = true;
+            }
+        }
+        return hasStarted;
+    }
 
-private boolean isAwaitingSplit(BalanceModel model) {
- return model.sortGroups(group -> group.load).stream().flatMap(group -> group.shards.stream()).map(shard -> state.getShard(shard.shardId()))
-   .anyMatch(shard -> tracker.splits.isSplitting(shard) || shard.load.sustained.isEstimated());
-}
+    private boolean isAwaitingSplit(BalanceModel model) {
+        return model.sortGroups(group -> group.load).stream()
+                .flatMap(group -> group.shards.stream())
+                .map(shard -> state.getShard(shard.shardId()))
+                .anyMatch(shard -> tracker.splits.isSplitting(shard) || shard.load.sustained.isEstimated());
+    }
 
-private boolean isEligibleTarget(int shardId, int groupId) {
+    private boolean isEligibleTarget(int shardId, int groupId) {
         Group target = requireNonNull(state.getGroups().get(groupId));
         return tracker.findWaitReason(state.getShard(shardId), target).isEmpty()
                 && MoveTargets.findRefusal(state, state.getShard(shardId), target)

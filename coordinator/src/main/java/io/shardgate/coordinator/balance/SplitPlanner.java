@@ -1,16 +1,16 @@
 package io.shardgate.coordinator.balance;
 
-import io.shardgate.coordinator.state.ClusterState;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.List;
-import java.util.stream.Stream;
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.core.runtime.ByteSizes;
-import io.shardgate.coordinator.state.Shard;
 import io.shardgate.coordinator.balance.BalanceModel.GroupEstimate;
 import io.shardgate.coordinator.balance.BalanceModel.ShardEstimate;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.runtime.ByteSizes;
+import io.shardgate.protocol.ShardIds;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Chooses the shards that the balancer splits. No split can be undone, so a small shard is split only if moves cannot do the job. */
 record SplitPlanner(ClusterState state, BalanceModel model, long nowMillis) {
@@ -33,33 +33,52 @@ record SplitPlanner(ClusterState state, BalanceModel model, long nowMillis) {
         List<GroupEstimate> groups = model.sortGroups(group -> -group.weightBytes);
         int shardCount = groups.stream().mapToInt(group -> group.shards.size()).sum();
         long minSizeBytes = shardCount < MIN_SHARDS_PER_GROUP * groups.size() ? SMALL_SHARD_BYTES : MAX_SHARD_BYTES;
-        if (shardCount < groups.size() && state.getShards().size() < state.getGroups().size()) {
-            return groups.stream().flatMap(group -> findLargestShard(group, _ -> true).stream())
-                .limit((long) groups.size() - shardCount)
-                .map(shard -> new PlannedSplit(shard, shardCount + " shards cannot fill " + groups.size() + " groups"));
+        if (shardCount < groups.size()
+                && state.getShards().size() < state.getGroups().size()) {
+            return groups.stream()
+                    .flatMap(group -> findLargestShard(group, _ -> true).stream())
+                    .limit((long) groups.size() - shardCount)
+                    .map(shard ->
+                            new PlannedSplit(shard, shardCount + " shards cannot fill " + groups.size() + " groups"));
         }
         return groups.stream()
-            .flatMap(group -> findLargestShard(group, shard -> shard.getSizeBytes() >= minSizeBytes && nowMillis - shard.getUntrimmedAtMillis() >= COMPACTION_MILLIS).stream())
-            .map(shard -> new PlannedSplit(shard, "it has " + ByteSizes.formatSize(shard.getSizeBytes())));
+                .flatMap(group -> findLargestShard(
+                        group,
+                        shard -> shard.getSizeBytes() >= minSizeBytes
+                                && nowMillis - shard.getUntrimmedAtMillis() >= COMPACTION_MILLIS)
+                        .stream())
+                .map(shard -> new PlannedSplit(shard, "it has " + ByteSizes.formatSize(shard.getSizeBytes())));
     }
 
     /** Plans at most one split in each overloaded group. Requires that no move helps. */
     Stream<PlannedSplit> planSplitsForLoad() {
         return model.sortGroups(group -> -group.load).stream()
-            .filter(group -> new LoadPlanner(model).isOverloaded(group, LoadPlanner.STOP_RATIO))
-            .flatMap(group -> group.shards.stream().max(Comparator.comparingDouble(ShardEstimate::load)).stream())
-            .filter(shard -> shard.load() > (LoadPlanner.STOP_RATIO - 1) * model.meanLoad
-                && (shard.isMovable() || shard.load() > LoadPlanner.STOP_RATIO * model.meanLoad) && !hasHotSlot(shard))
-            .map(shard -> new PlannedSplit(state.getShard(shard.shardId()), "no move can spread its " + Math.round(shard.load()) + " operations/s"));
+                .filter(group -> new LoadPlanner(model).isOverloaded(group, LoadPlanner.STOP_RATIO))
+                .flatMap(group -> group.shards.stream().max(Comparator.comparingDouble(ShardEstimate::load)).stream())
+                .filter(shard -> shard.load() > (LoadPlanner.STOP_RATIO - 1) * model.meanLoad
+                        && (shard.isMovable() || shard.load() > LoadPlanner.STOP_RATIO * model.meanLoad)
+                        && !hasHotSlot(shard))
+                .map(shard -> new PlannedSplit(
+                        state.getShard(shard.shardId()),
+                        "no move can spread its " + Math.round(shard.load()) + " operations/s"));
     }
 
     private Optional<Shard> findLargestShard(GroupEstimate group, Predicate<Shard> filter) {
-        return group.shards.stream().map(shard -> state.getShard(shard.shardId())).filter(filter.and(shard -> !state.shardPins.isPinned(shard.id))).max(Comparator.comparingLong(Shard::getSizeBytes));
+        return group.shards.stream()
+                .map(shard -> state.getShard(shard.shardId()))
+                .filter(filter.and(shard -> !state.shardPins.isPinned(shard.id)))
+                .max(Comparator.comparingLong(Shard::getSizeBytes));
     }
 
     private boolean hasHotSlot(ShardEstimate shard) {
         return ShardIds.getDepth(shard.shardId()) >= HOT_SLOT_LEVEL_COUNT
-            && shard.load() >= HOT_SLOT_SHARE * state.listOverlappingShards(ShardIds.getAncestorId(shard.shardId(), HOT_SLOT_LEVEL_COUNT)).stream()
-                .mapToDouble(other -> other.load.sustained.getSustainedRate()).sum();
+                && shard.load()
+                        >= HOT_SLOT_SHARE
+                                * state
+                                        .listOverlappingShards(
+                                                ShardIds.getAncestorId(shard.shardId(), HOT_SLOT_LEVEL_COUNT))
+                                        .stream()
+                                        .mapToDouble(other -> other.load.sustained.getSustainedRate())
+                                        .sum();
     }
 }

@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.membership;
 
-import io.shardgate.protocol.ShardIds;
-import java.util.Comparator;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -9,12 +7,14 @@ import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.ControlMessage.ShardLoss;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.core.topology.StoreHealth.DamagedStore;
+import io.shardgate.protocol.ShardIds;
+import java.util.Comparator;
 import java.util.List;
-import io.shardgate.core.message.MoveMessage.SequenceRange;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,26 +91,34 @@ public final class DirectoryAdvice {
     public static boolean hasDisputedShard(ClusterState state, List<Integer> shardIds) {
         return state.getNodes().values().stream()
                 .flatMap(node -> getHealth(node).mismatchedShardIds().stream())
-                .anyMatch(disputedId -> shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, disputedId)));
+                .anyMatch(disputedId ->
+                        shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, disputedId)));
     }
 
     /** Returns whether the shard is intact on the serving primary of its owner, and on a second verified member. */
     public static boolean hasLiveOwner(ClusterState state, int shardId) {
- List<Shard> shards = state.listOverlappingShards(shardId);
- return !shards.isEmpty() && shards.stream().allMatch(shard -> isLive(state, shard));
-}
+        List<Shard> shards = state.listOverlappingShards(shardId);
+        return !shards.isEmpty() && shards.stream().allMatch(shard -> isLive(state, shard));
+    }
 
-/** A split shard is represented by its descendant of the lowest generation, and the clone of an unsplit shard by that shard. */
-private static ShardRoute findOwnerRoute(ClusterState state, int shardId) {
- ShardRoute route = state.listOverlappingShards(shardId).stream().map(Shard::getRoute).min(Comparator.comparingLong(ShardRoute::generation)).orElseThrow();
- return new ShardRoute(shardId, route.generation(), route.groupId());
-}
+    /** A split shard is represented by its descendant of the lowest generation, and the clone of an unsplit shard by that shard. */
+    private static ShardRoute findOwnerRoute(ClusterState state, int shardId) {
+        ShardRoute route = state.listOverlappingShards(shardId).stream()
+                .map(Shard::getRoute)
+                .min(Comparator.comparingLong(ShardRoute::generation))
+                .orElseThrow();
+        return new ShardRoute(shardId, route.generation(), route.groupId());
+    }
 
-private static List<SequenceRange> listLostRanges(ClusterState state, int shardId) {
- return state.listOverlappingShards(shardId).stream().flatMap(shard -> state.recoveryRecords.listLostRanges(shard.id).stream()).distinct().toList();
-}
+    private static List<SequenceRange> listLostRanges(ClusterState state, int shardId) {
+        return state.listOverlappingShards(shardId).stream()
+                .flatMap(shard -> state.recoveryRecords.listLostRanges(shard.id).stream())
+                .distinct()
+                .toList();
+    }
 
-private static boolean isLive(ClusterState state, Shard shard) { Group owner =  !shard.isActivated()
+    private static boolean isLive(ClusterState state, Shard shard) {
+        Group owner = !shard.isActivated()
                 ? null
                 : state.getGroups().get(shard.getRoute().groupId());
         // A follower that has yet to apply a move reports no damage of its shard, so the primary must be intact too.

@@ -21,9 +21,11 @@ public record ClusterRecord(
         @Tag(3) List<Integer> initialGroupIds,
         @Tag(4) List<Integer> removedGroupIds,
         @Tag(5) boolean isBalancerEnabled,
-        @Tag(60) long restoredBackupId, @Tag(value = 70, level = FormatLevels.SHARD_SPLITS) boolean isSplitEnabled)
+        @Tag(60) long restoredBackupId,
+        @Tag(value = 70, level = FormatLevels.SHARD_SPLITS) boolean isSplitEnabled)
         implements StoredMetadata.Entry {
-    public static final ClusterRecord UNINITIALIZED = new ClusterRecord(0, false, List.of(), List.of(), false, 0, false);
+    public static final ClusterRecord UNINITIALIZED =
+            new ClusterRecord(0, false, List.of(), List.of(), false, 0, false);
 
     @Override
     public String getKey() {
@@ -32,29 +34,63 @@ public record ClusterRecord(
 
     public ClusterRecord withClusterId(long newClusterId) {
         return new ClusterRecord(
-                newClusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isBalancerEnabled, restoredBackupId, isSplitEnabled);
+                newClusterId,
+                hasPlacedShards,
+                initialGroupIds,
+                removedGroupIds,
+                isBalancerEnabled,
+                restoredBackupId,
+                isSplitEnabled);
     }
 
     public ClusterRecord withPlacement(List<Integer> groupIds) {
-        return new ClusterRecord(clusterId, true, groupIds, removedGroupIds, isBalancerEnabled, restoredBackupId, isSplitEnabled);
+        return new ClusterRecord(
+                clusterId, true, groupIds, removedGroupIds, isBalancerEnabled, restoredBackupId, isSplitEnabled);
     }
 
     public ClusterRecord withRemovedGroup(int groupId) {
         List<Integer> groupIds =
                 Stream.concat(removedGroupIds.stream(), Stream.of(groupId)).toList();
         return new ClusterRecord(
-                clusterId, hasPlacedShards, initialGroupIds, groupIds, isBalancerEnabled, restoredBackupId, isSplitEnabled);
+                clusterId,
+                hasPlacedShards,
+                initialGroupIds,
+                groupIds,
+                isBalancerEnabled,
+                restoredBackupId,
+                isSplitEnabled);
     }
 
     public ClusterRecord withBalancer(boolean isEnabled) {
         return new ClusterRecord(
-                clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isEnabled, restoredBackupId, isSplitEnabled);
+                clusterId,
+                hasPlacedShards,
+                initialGroupIds,
+                removedGroupIds,
+                isEnabled,
+                restoredBackupId,
+                isSplitEnabled);
     }
 
-    public ClusterRecord withAutomaticSplits(boolean isEnabled) { return new ClusterRecord(clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isBalancerEnabled, restoredBackupId, isEnabled); }
-
-ClusterRecord withRestoredBackupId(long backupId) {
+    public ClusterRecord withAutomaticSplits(boolean isEnabled) {
         return new ClusterRecord(
-                clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isBalancerEnabled, backupId, isSplitEnabled);
+                clusterId,
+                hasPlacedShards,
+                initialGroupIds,
+                removedGroupIds,
+                isBalancerEnabled,
+                restoredBackupId,
+                isEnabled);
+    }
+
+    ClusterRecord withRestoredBackupId(long backupId) {
+        return new ClusterRecord(
+                clusterId,
+                hasPlacedShards,
+                initialGroupIds,
+                removedGroupIds,
+                isBalancerEnabled,
+                backupId,
+                isSplitEnabled);
     }
 }

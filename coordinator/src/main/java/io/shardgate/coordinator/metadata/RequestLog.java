@@ -1,8 +1,8 @@
 package io.shardgate.coordinator.metadata;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Failed;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.ShardDispute;
 import java.util.Comparator;
@@ -50,9 +50,9 @@ public final class RequestLog {
     public record Binding(@Tag(1) String poolName) implements Operation {}
 
     @Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
-public record Splitting(@Tag(1) int shardId) implements Operation {}
+    public record Splitting(@Tag(1) int shardId) implements Operation {}
 
-/** {@code changeIndex} is that of the dispute when the request began. */
+    /** {@code changeIndex} is that of the dispute when the request began. */
     @Tag(value = 450, level = ShardDispute.DECISION_FORMAT_LEVEL)
     public record Resolution(
             @Tag(1) int shardId,

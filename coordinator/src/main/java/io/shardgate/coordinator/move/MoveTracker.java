@@ -59,7 +59,8 @@ public final class MoveTracker {
 
     private final CoordinatorContext context;
     private final ClusterState state;
-    public final ShardConflicts conflicts; public final SplitTracker splits;
+    public final ShardConflicts conflicts;
+    public final SplitTracker splits;
     private final ShardReportBases reportBases;
     private final NavigableMap<MoveKey, Move> moves = new TreeMap<>(MoveKey.ORDER);
     private final Map<Long, Move> movesByRequestId = new HashMap<>();
@@ -70,7 +71,8 @@ public final class MoveTracker {
     public MoveTracker(CoordinatorContext context, ClusterState state, List<MoveRecord> storedMoves) {
         this.context = context;
         this.state = state;
-        this.conflicts = new ShardConflicts(state); this.splits = new SplitTracker(context, state, conflicts);
+        this.conflicts = new ShardConflicts(state);
+        this.splits = new SplitTracker(context, state, conflicts);
         this.reportBases = new ShardReportBases(state);
         storedMoves.stream()
                 .sorted(Comparator.comparing(
@@ -109,7 +111,9 @@ public final class MoveTracker {
         if (source == null || !source.isServing() || source.getShardReports() == null || !shard.isActivated()) {
             return "shardId=" + shard.id + " is not served by its owner, groupId="
                     + shard.getRoute().groupId();
-        } else if (splits.isSplitting(shard)) { return "shardId=" + shard.id + " is being split"; } else if (!target.isHealthy()) {
+        } else if (splits.isSplitting(shard)) {
+            return "shardId=" + shard.id + " is being split";
+        } else if (!target.isHealthy()) {
             return "target groupId=" + target.id + " is not healthy: " + target.describeProblem();
         } else if (ClusterIds.hasPools(state.getClusterId())
                 && !target.hasCommittedPools(state.getPoolCatalog().withoutProposal())) {
@@ -221,7 +225,10 @@ public final class MoveTracker {
             shard.setActivatedGeneration(shard.getRoute().generation());
             state.recoveryRecords.learnLostRanges(shard.id, report.lostRanges());
             shard.setSequence(report.sequence());
-            shard.setSizeBytes(report.sizeBytes()); if (report.isTrimPending()) { shard.setUntrimmedAtMillis(context.getMillis()); }
+            shard.setSizeBytes(report.sizeBytes());
+            if (report.isTrimPending()) {
+                shard.setUntrimmedAtMillis(context.getMillis());
+            }
             shard.load.addSample(report, term, context.getMillis());
         }
         relayRoute(group, shard, report);
@@ -331,7 +338,9 @@ public final class MoveTracker {
         for (Move move : group.listOutgoingMoves()) {
             Shard shard = state.getShard(move.getPlan().shardId());
             if (shard.getRoute().generation() > move.getPlan().generation()
-                    && (shard.getRoute().isSplit() || reports.stream().noneMatch(report -> report.route().shardId() == shard.id))) {
+                    && (shard.getRoute().isSplit()
+                            || reports.stream()
+                                    .noneMatch(report -> report.route().shardId() == shard.id))) {
                 Group target = state.getGroups().get(move.getPlan().target().groupId());
                 if (target != null && shard.getRoute().equals(createTargetRoute(move.getPlan()))) {
                     // No target reaches this sequence, so the notice only proves the handoff.

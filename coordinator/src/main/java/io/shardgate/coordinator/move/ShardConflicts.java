@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.move;
 
-import java.util.stream.IntStream;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +33,18 @@ public final class ShardConflicts {
     void compareReports(Group claimant, List<ShardReport> reports) {
         conflicts.removeIf(conflict -> conflict.claimantId() == claimant.id || state.isRemoved(conflict.claimantId()));
         for (ShardReport claim : reports) {
-            for (Shard shard : claim.isServed() ? state.listOverlappingShards(claim.route().shardId()) : List.<Shard>of()) {
-if (shard.getRoute().groupId() != claimant.id && streamOwnerClaims(shard).anyMatch(owned -> !isSuperseded(shard, owned, claim) && !isSuperseded(shard, claim, owned))) {
- IntStream.of(shard.id, claim.route().shardId()).distinct().forEach(shardId -> conflicts.add(new Conflict(shardId, shard.getRoute().groupId(), claimant.id))); } }
+            for (Shard shard :
+                    claim.isServed() ? state.listOverlappingShards(claim.route().shardId()) : List.<Shard>of()) {
+                if (shard.getRoute().groupId() != claimant.id
+                        && streamOwnerClaims(shard)
+                                .anyMatch(owned ->
+                                        !isSuperseded(shard, owned, claim) && !isSuperseded(shard, claim, owned))) {
+                    IntStream.of(shard.id, claim.route().shardId())
+                            .distinct()
+                            .forEach(shardId -> conflicts.add(
+                                    new Conflict(shardId, shard.getRoute().groupId(), claimant.id)));
+                }
+            }
         }
         reportingGroupIds.add(claimant.id);
         hasVerdict = hasVerdict

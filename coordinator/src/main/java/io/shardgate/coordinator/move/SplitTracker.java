@@ -1,19 +1,19 @@
 package io.shardgate.coordinator.move;
 
-import java.util.HashMap;
-import io.shardgate.coordinator.state.Group;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
-import java.util.List;
-import java.util.HashSet;
-import io.shardgate.protocol.SlotRange;
-import java.util.Set;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.topology.ShardRoute;
-import io.shardgate.coordinator.state.Node;
+import io.shardgate.protocol.SlotRange;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,14 +41,24 @@ public final class SplitTracker {
         boolean isRunning = true;
         String refusal = "";
 
-        Attempt(ShardRoute route, long requestId, long startMillis) { this.route = route; this.requestId = requestId; this.startMillis = startMillis; }
+        Attempt(ShardRoute route, long requestId, long startMillis) {
+            this.route = route;
+            this.requestId = requestId;
+            this.startMillis = startMillis;
+        }
     }
 
-    SplitTracker(CoordinatorContext context, ClusterState state, ShardConflicts conflicts) { this.context = context; this.state = state; this.conflicts = conflicts; }
+    SplitTracker(CoordinatorContext context, ClusterState state, ShardConflicts conflicts) {
+        this.context = context;
+        this.state = state;
+        this.conflicts = conflicts;
+    }
 
-    public boolean isSupported() { return context.writer.getFormatLevel() >= FormatLevels.SHARD_SPLITS; }
+    public boolean isSupported() {
+        return context.writer.getFormatLevel() >= FormatLevels.SHARD_SPLITS;
+    }
 
-public boolean isSplitting(Shard shard) {
+    public boolean isSplitting(Shard shard) {
         Attempt attempt = lastAttemptsByGroupId.get(shard.getRoute().groupId());
         return attempt != null && attempt.isRunning && attempt.route.equals(shard.getRoute());
     }
@@ -61,7 +71,10 @@ public boolean isSplitting(Shard shard) {
         } else if (slots.getSlotCount() < 2) {
             return "it has only one slot, " + slots.firstSlot();
         }
-        return shard.getMoves().isEmpty() ? "" : "it is moving, as moveId=" + shard.getMoves().getLast().getPlan().moveId();
+        return shard.getMoves().isEmpty()
+                ? ""
+                : "it is moving, as moveId="
+                        + shard.getMoves().getLast().getPlan().moveId();
     }
 
     /** Returns why a member has refused the attempt of {@code requestId}, or an empty string. */
@@ -85,7 +98,8 @@ public boolean isSplitting(Shard shard) {
 
     /** Requires that there is no refusal and no wait reason. {@code requestId} is 0 for the balancer. */
     public void startSplit(Shard shard, long requestId) {
-        LOGGER.info("splitting shardId={} in groupId={}", shard.id, shard.getRoute().groupId());
+        LOGGER.info(
+                "splitting shardId={} in groupId={}", shard.id, shard.getRoute().groupId());
         Attempt attempt = new Attempt(shard.getRoute(), requestId, context.getMillis());
         lastAttemptsByGroupId.put(attempt.route.groupId(), attempt);
         // A forced recovery must find the split that has created this shard.
@@ -93,16 +107,24 @@ public boolean isSplitting(Shard shard) {
     }
 
     /** Returns whether it has started a split for the balancer. A group whose last attempt failed gets no other for a while. */
-public boolean tryStartAutomaticSplit(Shard shard) {
- Attempt last = lastAttemptsByGroupId.get(shard.getRoute().groupId());
- boolean isDue = (last == null || state.isSplit(last.route.shardId()) || context.getMillis() - last.startMillis >= 2 * ATTEMPT_TIMEOUT_MILLIS)
-   && findRefusal(shard).isEmpty() && findWaitReason(shard).isEmpty();
- if (isDue) { startSplit(shard, 0); }
- return isDue; }
+    public boolean tryStartAutomaticSplit(Shard shard) {
+        Attempt last = lastAttemptsByGroupId.get(shard.getRoute().groupId());
+        boolean isDue = (last == null
+                        || state.isSplit(last.route.shardId())
+                        || context.getMillis() - last.startMillis >= 2 * ATTEMPT_TIMEOUT_MILLIS)
+                && findRefusal(shard).isEmpty()
+                && findWaitReason(shard).isEmpty();
+        if (isDue) {
+            startSplit(shard, 0);
+        }
+        return isDue;
+    }
 
-public void handleReply(ControlMessage.SplitReply reply) {
+    public void handleReply(ControlMessage.SplitReply reply) {
         Attempt attempt = lastAttemptsByGroupId.get(reply.route().groupId());
-        if (attempt == null || !attempt.isRunning || !attempt.route.equals(reply.route())) { return; }
+        if (attempt == null || !attempt.isRunning || !attempt.route.equals(reply.route())) {
+            return;
+        }
         if (!reply.refusal().isEmpty()) {
             LOGGER.warn("shardId={} cannot be split: {}", attempt.route.shardId(), reply.refusal());
             attempt.refusal = reply.refusal();
@@ -114,11 +136,15 @@ public void handleReply(ControlMessage.SplitReply reply) {
 
     private void pollMembers(Attempt attempt) {
         Group group = state.getGroups().get(attempt.route.groupId());
-        attempt.isRunning &= group != null && state.getShard(attempt.route.shardId()).getRoute().equals(attempt.route)
-            && context.getMillis() - attempt.startMillis < ATTEMPT_TIMEOUT_MILLIS;
+        attempt.isRunning &= group != null
+                && state.getShard(attempt.route.shardId()).getRoute().equals(attempt.route)
+                && context.getMillis() - attempt.startMillis < ATTEMPT_TIMEOUT_MILLIS;
         if (group != null && attempt.isRunning) {
             List<Node> members = group.listNodes(Node::isActive);
-            boolean isSwitchDue = members.size() >= 2 && members.stream().allMatch(member -> attempt.readyIncarnations.contains(member.getHeartbeat().incarnation()));
+            boolean isSwitchDue = members.size() >= 2
+                    && members.stream()
+                            .allMatch(member -> attempt.readyIncarnations.contains(
+                                    member.getHeartbeat().incarnation()));
             members.forEach(member -> member.sendMessage(new ControlMessage.SplitRequest(attempt.route, isSwitchDue)));
             context.scheduleTask(POLL_INTERVAL_MILLIS, () -> pollMembers(attempt));
         }

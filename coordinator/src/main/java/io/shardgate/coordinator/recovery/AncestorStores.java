@@ -1,37 +1,46 @@
 package io.shardgate.coordinator.recovery;
 
-import java.util.List;
-import io.shardgate.protocol.ShardIds;
-import java.util.stream.Stream;
 import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
 import io.shardgate.core.message.RecoveryMessage.ShardView;
 import io.shardgate.core.message.RecoveryMessage.StoreView;
+import io.shardgate.protocol.ShardIds;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A store of an ancestor has a prefix of a child's history, so a forced recovery counts it as a copy of that child. */
 final class AncestorStores {
-    
 
     private AncestorStores() {}
 
     static Stream<StoreView> streamCopies(Answer holder, int shardId) {
-        return ShardIds.streamPath(shardId).skip(1).boxed()
-            .flatMap(ancestorId -> holder.storesByShardId().getOrDefault(ancestorId, List.of()).stream())
-            .map(store -> describeCopy(holder, shardId, store));
+        return ShardIds.streamPath(shardId)
+                .skip(1)
+                .boxed()
+                .flatMap(ancestorId -> holder.storesByShardId().getOrDefault(ancestorId, List.of()).stream())
+                .map(store -> describeCopy(holder, shardId, store));
     }
 
     /** The holder clones a store that its log uses, when that log splits the shard or when the recovery begins. */
     private static StoreView describeCopy(Answer holder, int shardId, StoreView store) {
-        return ShardIds.streamPath(shardId).boxed()
-            .flatMap(id -> Stream.ofNullable(holder.findView(id)))
-            .filter(view -> view.sequence() >= 0 && isContinuedBy(store, view))
-            .findFirst()
-            .map(view -> new StoreView(shardId, 0, Math.max(view.sequence(), store.sequence()), store.committedSequence(), true, 0))
-            .orElseGet(() -> new StoreView(shardId, StoreView.RELATED_STORE_MOVE_ID, store.committedSequence(), store.committedSequence(), false, 0));
+        return ShardIds.streamPath(shardId)
+                .boxed()
+                .flatMap(id -> Stream.ofNullable(holder.findView(id)))
+                .filter(view -> view.sequence() >= 0 && isContinuedBy(store, view))
+                .findFirst()
+                .map(view -> new StoreView(
+                        shardId, 0, Math.max(view.sequence(), store.sequence()), store.committedSequence(), true, 0))
+                .orElseGet(() -> new StoreView(
+                        shardId,
+                        StoreView.RELATED_STORE_MOVE_ID,
+                        store.committedSequence(),
+                        store.committedSequence(),
+                        false,
+                        0));
     }
 
     private static boolean isContinuedBy(StoreView store, ShardView view) {
         return view.route().shardId() == store.shardId()
-            ? view.storeMoveId() == store.storeMoveId() && store.isRetained()
-            : view.storeMoveId() == 0 && store.lastUseIndex() > 0;
+                ? view.storeMoveId() == store.storeMoveId() && store.isRetained()
+                : view.storeMoveId() == 0 && store.lastUseIndex() > 0;
     }
 }

@@ -81,7 +81,10 @@ final class HoldingsSurvey {
         }
 
         List<StoreView> listStores(int shardId) {
-            return Stream.concat(storesByShardId.getOrDefault(shardId, List.of()).stream(), AncestorStores.streamCopies(this, shardId)).toList();
+            return Stream.concat(
+                            storesByShardId.getOrDefault(shardId, List.of()).stream(),
+                            AncestorStores.streamCopies(this, shardId))
+                    .toList();
         }
     }
 

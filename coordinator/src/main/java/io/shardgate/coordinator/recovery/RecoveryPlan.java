@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.recovery;
 
-import io.shardgate.protocol.ShardIds;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
@@ -17,6 +15,7 @@ import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ShardIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,9 @@ final class RecoveryPlan {
             // The records of moves may be lost as well, so any group may have received a shard.
             state.getGroups().keySet().forEach(this::requireGroupState);
         }
-        IntStream.range(0, state.createPoolTable().getRootCount()).mapToObj(state::getShard).forEach(root -> planShard(root, root.getRoute()));
+        IntStream.range(0, state.createPoolTable().getRootCount())
+                .mapToObj(state::getShard)
+                .forEach(root -> planShard(root, root.getRoute()));
         keptShards.stream().filter(kept -> !kept.isUnchanged()).forEach(kept -> findAwaitedNodes(survey, kept));
     }
 
@@ -98,7 +100,8 @@ final class RecoveryPlan {
      */
     List<SequenceRange> listEarlierLostRanges(int shardId, long sequence) {
         return Stream.concat(
-                        ShardIds.streamPath(shardId).mapToObj(state.recoveryRecords::listLostRanges), streamHistoryViews(answers, shardId).map(ShardView::lostRanges))
+                        ShardIds.streamPath(shardId).mapToObj(state.recoveryRecords::listLostRanges),
+                        streamHistoryViews(answers, shardId).map(ShardView::lostRanges))
                 .map(ranges ->
                         ranges.stream().filter(range -> range.last() < sequence).toList())
                 .max(Comparator.comparingLong(
@@ -162,16 +165,21 @@ final class RecoveryPlan {
     }
 
     /** {@code knownRoute} is that of the map, or a later one that follows from the split of the parent. */
-private void planShard(Shard shard, ShardRoute knownRoute) {
+    private void planShard(Shard shard, ShardRoute knownRoute) {
         List<Answer> reporters = primariesByGroupId.values().stream()
                 .filter(answer -> isRouteCredible(shard, answer))
                 .toList();
         ShardRoute route = streamViews(reporters, shard.id)
                 .map(ShardView::route)
                 .reduce(knownRoute, RecoveryPlan::selectNewerRoute);
-if (route.generation() == 0) { return; }
-Optional<ShardRoute> splitRoute = findSplitRoute(shard, route);
-if (splitRoute.isPresent()) { planChildren(splitRoute.get()); return; }
+        if (route.generation() == 0) {
+            return;
+        }
+        Optional<ShardRoute> splitRoute = findSplitRoute(shard, route);
+        if (splitRoute.isPresent()) {
+            planChildren(splitRoute.get());
+            return;
+        }
         routesByShardId.put(shard.id, route);
         List<MovePlan> moves = listCurrentMoves(shard, route);
         boolean hasCopy = candidates.stream()
@@ -228,24 +236,42 @@ if (splitRoute.isPresent()) { planChildren(splitRoute.get()); return; }
     }
 
     /** A split stands if the map or any node shows it. Otherwise the parent continues, above the generation of its lost children. */
-private Optional<ShardRoute> findSplitRoute(Shard shard, ShardRoute route) {
- return Stream.concat(Stream.of(shard.getRoute(), route).filter(ShardRoute::isSplit),
-    streamViews(answers, shard.id).map(ShardView::route).filter(shown -> route.groupId() == group.id && shown.equals(route.createSplitRoute()))).findFirst();
-}
+    private Optional<ShardRoute> findSplitRoute(Shard shard, ShardRoute route) {
+        return Stream.concat(
+                        Stream.of(shard.getRoute(), route).filter(ShardRoute::isSplit),
+                        streamViews(answers, shard.id)
+                                .map(ShardView::route)
+                                .filter(shown -> route.groupId() == group.id && shown.equals(route.createSplitRoute())))
+                .findFirst();
+    }
 
-private void planChildren(ShardRoute splitRoute) { routesByShardId.put(splitRoute.shardId(), splitRoute);
- // Rebuilt metadata may know the split from one child only. The other then has the owner that the kept log names.
- ShardRoute origin = splitRoute.groupId() >= 0 ? splitRoute : streamHistoryViews(primariesByGroupId.values(), splitRoute.shardId())
-   .map(ShardView::route).reduce(RecoveryPlan::selectNewerRoute).filter(route -> route.groupId() == group.id).orElse(splitRoute);
- for (int childId : ShardIds.listChildIds(splitRoute.shardId())) {
-  Shard child = state.getShard(childId);
-  planShard(child, origin.groupId() < 0 ? child.getRoute() : selectNewerRoute(child.getRoute(), new ShardRoute(childId, origin.generation(), origin.groupId())));
- }
-}
+    private void planChildren(ShardRoute splitRoute) {
+        routesByShardId.put(splitRoute.shardId(), splitRoute);
+        // Rebuilt metadata may know the split from one child only. The other then has the owner that the kept log
+        // names.
+        ShardRoute origin = splitRoute.groupId() >= 0
+                ? splitRoute
+                : streamHistoryViews(primariesByGroupId.values(), splitRoute.shardId())
+                        .map(ShardView::route)
+                        .reduce(RecoveryPlan::selectNewerRoute)
+                        .filter(route -> route.groupId() == group.id)
+                        .orElse(splitRoute);
+        for (int childId : ShardIds.listChildIds(splitRoute.shardId())) {
+            Shard child = state.getShard(childId);
+            planShard(
+                    child,
+                    origin.groupId() < 0
+                            ? child.getRoute()
+                            : selectNewerRoute(
+                                    child.getRoute(), new ShardRoute(childId, origin.generation(), origin.groupId())));
+        }
+    }
 
-private static ShardRoute selectNewerRoute(ShardRoute newest, ShardRoute other) { return other.generation() > newest.generation() ? other : newest; }
+    private static ShardRoute selectNewerRoute(ShardRoute newest, ShardRoute other) {
+        return other.generation() > newest.generation() ? other : newest;
+    }
 
-private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {
+    private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {
         int shardId = kept.route().shardId();
         ShardCopy copy = kept.copy();
         for (Answer holder : answers) {
@@ -386,7 +412,8 @@ private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {
         return answers.stream().flatMap(answer -> Stream.ofNullable(answer.findView(shardId)));
     }
 
-
-/** Includes the views of the shard's ancestors. */
-private static Stream<ShardView> streamHistoryViews(Collection<Answer> answers, int shardId) { return ShardIds.streamPath(shardId).boxed().flatMap(id -> streamViews(answers, id)); }
+    /** Includes the views of the shard's ancestors. */
+    private static Stream<ShardView> streamHistoryViews(Collection<Answer> answers, int shardId) {
+        return ShardIds.streamPath(shardId).boxed().flatMap(id -> streamViews(answers, id));
+    }
 }

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.state;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.PoolsRecord;
@@ -16,6 +15,7 @@ import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.Collection;
 import java.util.Collections;
@@ -53,7 +53,8 @@ public final class ClusterState {
     private final MapPublisher publisher;
     private ClusterRecord cluster;
     private PoolsRecord pools;
-    private PoolCatalog durableCatalog; private int rootCount;
+    private PoolCatalog durableCatalog;
+    private int rootCount;
 
     public ClusterState(CoordinatorContext context, MapPublisher publisher, StoredMetadata stored) {
         this.context = context;
@@ -78,7 +79,9 @@ public final class ClusterState {
         }
         cluster.removedGroupIds().forEach(publisher::publishRemoval);
         createShards();
-        stored.shardRoutes().stream().sorted(Comparator.comparingInt(ShardRoute::shardId)).forEach(this::applyRoute);
+        stored.shardRoutes().stream()
+                .sorted(Comparator.comparingInt(ShardRoute::shardId))
+                .forEach(this::applyRoute);
         publisher.publishClusterId(cluster.clusterId());
         publisher.publishPools(durableCatalog);
     }
@@ -204,19 +207,30 @@ public final class ClusterState {
         return shards.get(shardId);
     }
 
-    public boolean isSplit(int shardId) { Shard shard = knownShards.get(shardId); return shard != null && shard.getRoute().isSplit(); }
+    public boolean isSplit(int shardId) {
+        Shard shard = knownShards.get(shardId);
+        return shard != null && shard.getRoute().isSplit();
+    }
 
-/** Returns the unsplit shards with slots of {@code shardId}: itself, its descendants or one ancestor. An unknown pool has none. */
-public List<Shard> listOverlappingShards(int shardId) {
- if (shardId < 0 || shardId >= ShardIds.ID_LIMIT || ShardIds.getRootId(shardId) >= rootCount) { return List.of(); }
- return ShardIds.streamPath(shardId).filter(id -> shards.containsKey(id) || isSplit(id)).limit(1)
-   .flatMap(id -> ShardIds.streamLeaves(id, this::isSplit)).mapToObj(this::getShard).toList();
-}
+    /** Returns the unsplit shards with slots of {@code shardId}: itself, its descendants or one ancestor. An unknown pool has none. */
+    public List<Shard> listOverlappingShards(int shardId) {
+        if (shardId < 0 || shardId >= ShardIds.ID_LIMIT || ShardIds.getRootId(shardId) >= rootCount) {
+            return List.of();
+        }
+        return ShardIds.streamPath(shardId)
+                .filter(id -> shards.containsKey(id) || isSplit(id))
+                .limit(1)
+                .flatMap(id -> ShardIds.streamLeaves(id, this::isSplit))
+                .mapToObj(this::getShard)
+                .toList();
+    }
 
-public Shard requireShard(int shardId) throws AdminCommandException {
-        Shard shard = findShard(shardId); if (isSplit(shardId)) {
- throw new AdminCommandException("shardId=" + shardId + " was split into the shards " + ShardIds.listChildIds(shardId));
-} else if (shard == null) {
+    public Shard requireShard(int shardId) throws AdminCommandException {
+        Shard shard = findShard(shardId);
+        if (isSplit(shardId)) {
+            throw new AdminCommandException(
+                    "shardId=" + shardId + " was split into the shards " + ShardIds.listChildIds(shardId));
+        } else if (shard == null) {
             throw new AdminCommandException("shardId=" + shardId + " does not exist: shardCount=" + shards.size());
         }
         return shard;
@@ -303,7 +317,9 @@ public Shard requireShard(int shardId) throws AdminCommandException {
         rootCount = createPoolTable().getRootCount();
         List<Integer> groupIds = cluster.initialGroupIds();
         for (int shardId = 0; shardId < rootCount; shardId++) {
-            if (!isSplit(shardId)) { shards.put(shardId, getShard(shardId)); }
+            if (!isSplit(shardId)) {
+                shards.put(shardId, getShard(shardId));
+            }
             if (!groupIds.isEmpty() && shardId < ClusterIds.getDefaultShardCount(getClusterId())) {
                 applyRoute(new ShardRoute(shardId, 1, groupIds.get(shardId % groupIds.size())));
             }
@@ -317,31 +333,49 @@ public Shard requireShard(int shardId) throws AdminCommandException {
     }
 
     /** The map never undoes a split. The route of a child proves the splits of its ancestors, unless a recovery has undone them. */
-private boolean applyRoute(ShardRoute route) {
- Shard shard = findShard(route.shardId());
- if (shard == null) {
-  Shard ancestor = listOverlappingShards(route.shardId()).stream().findFirst().orElse(null);
-  if (ancestor == null || isSplit(route.shardId()) || route.generation() < Math.max(1, ancestor.getRoute().generation())) { return false; }
-  splitShard(ancestor, new ShardRoute(ancestor.id, Math.max(route.generation(), ancestor.getRoute().generation() + 1), -1, true));
-  return applyRoute(route);
- } else if (route.generation() <= shard.getRoute().generation()) { return false; }
- else if (route.isSplit()) { splitShard(shard, route); } else { setRoute(shard, route); }
- return true;
-}
+    private boolean applyRoute(ShardRoute route) {
+        Shard shard = findShard(route.shardId());
+        if (shard == null) {
+            Shard ancestor =
+                    listOverlappingShards(route.shardId()).stream().findFirst().orElse(null);
+            if (ancestor == null
+                    || isSplit(route.shardId())
+                    || route.generation() < Math.max(1, ancestor.getRoute().generation())) {
+                return false;
+            }
+            splitShard(
+                    ancestor,
+                    new ShardRoute(
+                            ancestor.id,
+                            Math.max(route.generation(), ancestor.getRoute().generation() + 1),
+                            -1,
+                            true));
+            return applyRoute(route);
+        } else if (route.generation() <= shard.getRoute().generation()) {
+            return false;
+        } else if (route.isSplit()) {
+            splitShard(shard, route);
+        } else {
+            setRoute(shard, route);
+        }
+        return true;
+    }
 
-private void splitShard(Shard parent, ShardRoute route) {
- shards.remove(parent.id);
- setRoute(parent, route);
- parent.setActivatedGeneration(route.generation());
- for (int childId : ShardIds.listChildIds(parent.id)) {
-  Shard child = getShard(childId);
-  child.inheritFrom(parent);
-  shards.put(childId, child);
-  if (shardPins.isPinned(parent.id)) { shardPins.pinShard(childId); }
- }
- shardPins.unpinShard(parent.id);
- route.listChildRoutes().forEach(this::applyRoute);
-}
+    private void splitShard(Shard parent, ShardRoute route) {
+        shards.remove(parent.id);
+        setRoute(parent, route);
+        parent.setActivatedGeneration(route.generation());
+        for (int childId : ShardIds.listChildIds(parent.id)) {
+            Shard child = getShard(childId);
+            child.inheritFrom(parent);
+            shards.put(childId, child);
+            if (shardPins.isPinned(parent.id)) {
+                shardPins.pinShard(childId);
+            }
+        }
+        shardPins.unpinShard(parent.id);
+        route.listChildRoutes().forEach(this::applyRoute);
+    }
 
     private void setRoute(Shard shard, ShardRoute route) {
         Group formerOwner = groups.get(shard.getRoute().groupId());
@@ -349,7 +383,8 @@ private void splitShard(Shard parent, ShardRoute route) {
             formerOwner.shardIds.remove(shard.id);
         }
         Group owner = groups.get(route.groupId());
-        if (owner != null && !route.isSplit()) { owner.shardIds.add(shard.id);
+        if (owner != null && !route.isSplit()) {
+            owner.shardIds.add(shard.id);
         }
         shard.route = route;
         publisher.publishShard(route);

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.state;
 
-import io.shardgate.protocol.ShardIds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -14,6 +13,7 @@ import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.ShardIds;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

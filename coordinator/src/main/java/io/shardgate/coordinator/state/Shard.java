@@ -27,7 +27,8 @@ public final class Shard {
     @Nullable
     PoolDefinition pool;
 
-    private long untrimmedAtMillis = CoordinatorContext.NEVER; long highestEndedMoveId;
+    private long untrimmedAtMillis = CoordinatorContext.NEVER;
+    long highestEndedMoveId;
     long lastMoveEndedAtMillis = CoordinatorContext.NEVER;
 
     Shard(int id) {
@@ -36,14 +37,22 @@ public final class Shard {
     }
 
     /** Until the child's own reports arrive, it is assumed to have half of the parent's load. */
-void inheritFrom(Shard parent) { pool = parent.pool; sequence = parent.sequence; load.sustained.inheritHalfOf(parent.load.sustained); }
+    void inheritFrom(Shard parent) {
+        pool = parent.pool;
+        sequence = parent.sequence;
+        load.sustained.inheritHalfOf(parent.load.sustained);
+    }
 
-/** Returns when a report last showed that the store may have rows of the shard's sibling. */
-public long getUntrimmedAtMillis() { return untrimmedAtMillis; }
+    /** Returns when a report last showed that the store may have rows of the shard's sibling. */
+    public long getUntrimmedAtMillis() {
+        return untrimmedAtMillis;
+    }
 
-public void setUntrimmedAtMillis(long untrimmedAtMillis) { this.untrimmedAtMillis = untrimmedAtMillis; }
+    public void setUntrimmedAtMillis(long untrimmedAtMillis) {
+        this.untrimmedAtMillis = untrimmedAtMillis;
+    }
 
-public ShardRoute getRoute() {
+    public ShardRoute getRoute() {
         return route;
     }
 

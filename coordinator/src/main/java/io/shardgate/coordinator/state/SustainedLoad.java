@@ -27,8 +27,8 @@ public final class SustainedLoad {
     private int latestIndex;
     private double sustainedRate;
 
-/** Half of the parent's latest rate, until the child's first interval has ended; otherwise 0. */
-private double inheritedRate;
+    /** Half of the parent's latest rate, until the child's first interval has ended; otherwise 0. */
+    private double inheritedRate;
 
     private double operationCount;
     private double exportOperationCount;
@@ -54,12 +54,12 @@ private double inheritedRate;
             return;
         }
         if (isEstimated()) {
-// The child's first interval tells its share of the parent's history.
-double factor = Math.min(2, operationCount * 1000 / sampledMillis / inheritedRate);
-Arrays.setAll(rates, index -> rates[index] * factor);
-inheritedRate = 0;
-}
-latestIndex = (latestIndex + 1) % INTERVAL_COUNT;
+            // The child's first interval tells its share of the parent's history.
+            double factor = Math.min(2, operationCount * 1000 / sampledMillis / inheritedRate);
+            Arrays.setAll(rates, index -> rates[index] * factor);
+            inheritedRate = 0;
+        }
+        latestIndex = (latestIndex + 1) % INTERVAL_COUNT;
         rates[latestIndex] = operationCount * 1000 / sampledMillis;
         exportRates[latestIndex] = exportOperationCount * 1000 / sampledMillis;
         operationCount = 0;
@@ -78,16 +78,18 @@ latestIndex = (latestIndex + 1) % INTERVAL_COUNT;
     }
 
     void inheritHalfOf(SustainedLoad parent) {
- Arrays.setAll(rates, index -> parent.rates[index] / 2);
- latestIndex = parent.latestIndex;
- sustainedRate = parent.sustainedRate / 2;
- inheritedRate = parent.getLatestRate() / 2;
-}
+        Arrays.setAll(rates, index -> parent.rates[index] / 2);
+        latestIndex = parent.latestIndex;
+        sustainedRate = parent.sustainedRate / 2;
+        inheritedRate = parent.getLatestRate() / 2;
+    }
 
-/** Returns whether the rates are still those of the parent, halved. */
-public boolean isEstimated() { return inheritedRate > 0; }
+    /** Returns whether the rates are still those of the parent, halved. */
+    public boolean isEstimated() {
+        return inheritedRate > 0;
+    }
 
-public double getSustainedRate() {
+    public double getSustainedRate() {
         return sustainedRate;
     }
 

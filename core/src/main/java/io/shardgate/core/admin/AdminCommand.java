@@ -251,7 +251,9 @@ public sealed interface AdminCommand {
      */
     @Tag(value = 483, level = 4)
     record RestoreArchive(
-            @Tag(1) RestoreSource source, @Tag(2) List<PoolDefinition> pools, @Tag(3) List<Integer> shardIds) implements AdminCommand {}
+            @Tag(1) RestoreSource source,
+            @Tag(2) List<PoolDefinition> pools,
+            @Tag(3) List<Integer> shardIds) implements AdminCommand {}
 
     /** Sets a storage node's injected delays. 0 clears a delay, and {@link #UNCHANGED} keeps its last value. */
     @Tag(18)
@@ -282,12 +284,11 @@ public sealed interface AdminCommand {
     @Tag(value = 440, level = 4)
     record ResumeGroups(@Tag(1) List<Integer> groupIds) implements AdminCommand {}
 
+    /** Halves the slots of a shard within its group. Pending until both children are served. */
+    @Tag(value = 520, level = 4)
+    record SplitShard(@Tag(1) int shardId) implements AdminCommand {}
 
-/** Halves the slots of a shard within its group. Pending until both children are served. */
-@Tag(value = 520, level = 4)
-record SplitShard(@Tag(1) int shardId) implements AdminCommand {}
-
-/** Allows or forbids splits by the balancer, and returns {@link AdminResult.Balancer}. */
-@Tag(value = 521, level = 4)
-record SetAutomaticSplits(@Tag(1) boolean isEnabled) implements AdminCommand {}
+    /** Allows or forbids splits by the balancer, and returns {@link AdminResult.Balancer}. */
+    @Tag(value = 521, level = 4)
+    record SetAutomaticSplits(@Tag(1) boolean isEnabled) implements AdminCommand {}
 }

@@ -14,4 +14,5 @@ public record BalancerStatus(
         @Tag(2) double imbalance,
         @Tag(3) int runningMoveCount,
         @Tag(4) String lastDecision,
-        @Tag(5) List<Integer> pinnedShardIds, @Tag(20) boolean isSplitEnabled) {}
+        @Tag(5) List<Integer> pinnedShardIds,
+        @Tag(20) boolean isSplitEnabled) {}

@@ -147,8 +147,14 @@ public record ClusterStatus(
         for (PoolStatus pool : pools.subList(1, pools.size())) {
             table = table.withPool(pool.name(), pool.shardCount());
         }
-        return table.withShards(shards.stream().map(ShardStatus::shardId).toList()); }
+        return table.withShards(shards.stream().map(ShardStatus::shardId).toList());
+    }
 
-/** Requires a shard that exists and is not split. */
-public ShardStatus getShard(int shardId) { return shards.stream().filter(shard -> shard.shardId() == shardId).findFirst().orElseThrow(); }
+    /** Requires a shard that exists and is not split. */
+    public ShardStatus getShard(int shardId) {
+        return shards.stream()
+                .filter(shard -> shard.shardId() == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
 }

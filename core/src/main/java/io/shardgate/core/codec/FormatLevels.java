@@ -37,9 +37,9 @@ public final class FormatLevels {
     public static final int TRANSACTIONS = 4;
 
     /** The first level at which a shard may be split. */
-public static final int SHARD_SPLITS = 4;
+    public static final int SHARD_SPLITS = 4;
 
-private FormatLevels() {}
+    private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */
     public static void checkSupported(String subject, int formatLevel, int maxFormatLevel) {

@@ -85,8 +85,8 @@ public interface Disk {
     ShardStore installCopy(CheckpointCopy copy, StoreId storeId);
 
     /** Like {@link #installCopy}, for a checkpoint of this disk. The store shares the checkpoint's files, and outlasts it. */
-ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId);
+    ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId);
 
-/** Deletes a checkpoint that {@link ShardStore#createCheckpoint} returned. A restart deletes all of them. */
+    /** Deletes a checkpoint that {@link ShardStore#createCheckpoint} returned. A restart deletes all of them. */
     void deleteCheckpoint(CheckpointLocation checkpoint);
 }

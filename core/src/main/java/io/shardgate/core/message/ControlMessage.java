@@ -301,18 +301,22 @@ public sealed interface ControlMessage extends Message {
     record AbortMove(@Tag(1) MovePlan plan, @Tag(2) String reason) implements ControlMessage {}
 
     /**
- * Asks a member to keep the stores of the children of {@code route} ready, for as long as the request is repeated.
- *
- * @param isSwitchDue the primary is to log the split
- */
-@Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
-record SplitRequest(@Tag(1) ShardRoute route, @Tag(2) boolean isSwitchDue) implements ControlMessage {}
+     * Asks a member to keep the stores of the children of {@code route} ready, for as long as the request is repeated.
+     *
+     * @param isSwitchDue the primary is to log the split
+     */
+    @Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
+    record SplitRequest(@Tag(1) ShardRoute route, @Tag(2) boolean isSwitchDue) implements ControlMessage {}
 
-/** {@code refusal} is empty unless the member cannot take part in the split. */
-@Tag(value = 521, level = FormatLevels.SHARD_SPLITS)
-record SplitReply(@Tag(1) ShardRoute route, @Tag(2) long incarnation, @Tag(3) boolean isReady, @Tag(4) String refusal) implements ControlMessage {}
+    /** {@code refusal} is empty unless the member cannot take part in the split. */
+    @Tag(value = 521, level = FormatLevels.SHARD_SPLITS)
+    record SplitReply(
+            @Tag(1) ShardRoute route,
+            @Tag(2) long incarnation,
+            @Tag(3) boolean isReady,
+            @Tag(4) String refusal) implements ControlMessage {}
 
-/** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
+    /** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
 
@@ -395,9 +399,49 @@ record SplitReply(@Tag(1) ShardRoute route, @Tag(2) long incarnation, @Tag(3) bo
             @Tag(8) long writeCount,
             @Tag(9) @Nullable MoveProgress move,
             @Tag(10) long scannedKeyCount,
-            @Tag(11) List<SequenceRange> lostRanges, @Tag(20) boolean isTrimPending) {
-public ShardReport(ShardRoute route, boolean isServed, boolean isImporting, long highestMoveId, long sequence, long sizeBytes, long readCount, long writeCount, @Nullable MoveProgress move, long scannedKeyCount, List<SequenceRange> lostRanges) {
-this(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, lostRanges, false); }
+            @Tag(11) List<SequenceRange> lostRanges,
+            @Tag(20) boolean isTrimPending) {
+        public ShardReport(
+                ShardRoute route,
+                boolean isServed,
+                boolean isImporting,
+                long highestMoveId,
+                long sequence,
+                long sizeBytes,
+                long readCount,
+                long writeCount,
+                @Nullable MoveProgress move,
+                long scannedKeyCount,
+                List<SequenceRange> lostRanges) {
+            this(
+                    route,
+                    isServed,
+                    isImporting,
+                    highestMoveId,
+                    sequence,
+                    sizeBytes,
+                    readCount,
+                    writeCount,
+                    move,
+                    scannedKeyCount,
+                    lostRanges,
+                    false);
+        }
 
-public ShardReport withLostRanges(List<SequenceRange> ranges) { return new ShardReport(route, isServed, isImporting, highestMoveId, sequence, sizeBytes, readCount, writeCount, move, scannedKeyCount, ranges, isTrimPending); } }
+        public ShardReport withLostRanges(List<SequenceRange> ranges) {
+            return new ShardReport(
+                    route,
+                    isServed,
+                    isImporting,
+                    highestMoveId,
+                    sequence,
+                    sizeBytes,
+                    readCount,
+                    writeCount,
+                    move,
+                    scannedKeyCount,
+                    ranges,
+                    isTrimPending);
+        }
+    }
 }

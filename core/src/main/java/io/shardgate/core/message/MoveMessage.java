@@ -192,12 +192,16 @@ public sealed interface MoveMessage extends Message {
             @Tag(2) long first,
             @Tag(3) long last,
             @Tag(4) boolean isRestart,
-// The time of a forced recovery from format level 4 on, and otherwise 0.
-@Tag(10) long recoveryTimeMillis) {
-public SequenceRange(long firstRefused, long first, long last, boolean isRestart) { this(firstRefused, first, last, isRestart, 0); }
+            // The time of a forced recovery from format level 4 on, and otherwise 0.
+            @Tag(10) long recoveryTimeMillis) {
+        public SequenceRange(long firstRefused, long first, long last, boolean isRestart) {
+            this(firstRefused, first, last, isRestart, 0);
+        }
 
-/** Returns the empty range by which a child continues its parent's {@code lastSequence} without a write. */
-public static SequenceRange createSplitRange(long lastSequence) { return createRestartRange(lastSequence, lastSequence + 1); }
+        /** Returns the empty range by which a child continues its parent's {@code lastSequence} without a write. */
+        public static SequenceRange createSplitRange(long lastSequence) {
+            return createRestartRange(lastSequence, lastSequence + 1);
+        }
 
         public SequenceRange(long firstRefused, long first, long last) {
             this(firstRefused, first, last, false);

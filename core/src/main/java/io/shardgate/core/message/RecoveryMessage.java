@@ -146,6 +146,7 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(4) long committedSequence,
             @Tag(5) boolean isRetained,
             @Tag(6) long lastUseIndex) {
-/** Stands for a store of an ancestor, or a clone, with a prefix of the shard's history. A fetch gets the holder's best such store. */
-public static final long RELATED_STORE_MOVE_ID = Long.MIN_VALUE; }
+        /** Stands for a store of an ancestor, or a clone, with a prefix of the shard's history. A fetch gets the holder's best such store. */
+        public static final long RELATED_STORE_MOVE_ID = Long.MIN_VALUE;
+    }
 }

@@ -1,10 +1,10 @@
 package io.shardgate.core.message;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.protocol.ShardIds;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +49,12 @@ public sealed interface RepairMessage extends Message {
             @Tag(72) List<ShardDispute> disputes)
             implements RepairMessage {
         /** The sender may be on the other side of a split of {@code shardId} or of its parent. */
-public boolean isDamaged(int shardId) { return !damagedShardIds.isEmpty() && damagedShardIds.stream().anyMatch(damagedId -> ShardIds.haveCommonSlots(damagedId, shardId)); }
+        public boolean isDamaged(int shardId) {
+            return !damagedShardIds.isEmpty()
+                    && damagedShardIds.stream().anyMatch(damagedId -> ShardIds.haveCommonSlots(damagedId, shardId));
+        }
 
-/** Returns the content of the sender's store of a disputed shard, if it is known. */
+        /** Returns the content of the sender's store of a disputed shard, if it is known. */
         public Optional<ShardDispute.StoreContent> findDisputedContent(int shardId) {
             return ShardDispute.findDispute(disputes, shardId).map(ShardDispute::content);
         }

@@ -33,7 +33,8 @@ public final class RowTables {
     /** Each change of its only row makes a store rewrite its files without their deleted rows. */
     public static final byte PURGE_REQUEST = 'Q';
 
-    public static final byte RETENTION = 'R'; public static final byte TRIM_PROGRESS = 'S';
+    public static final byte RETENTION = 'R';
+    public static final byte TRIM_PROGRESS = 'S';
     public static final byte UNREFERENCED_CHUNKS = 'T';
 
     /** The intents and decisions of transactions on several slots. */
@@ -60,9 +61,11 @@ public final class RowTables {
     }
 
     /** Requires {@link #hasTagPrefix}. */
-public static int getSlot(byte[] key) { return ScanCursors.getSlot((long) getTagPrefix(key) << Integer.SIZE); }
+    public static int getSlot(byte[] key) {
+        return ScanCursors.getSlot((long) getTagPrefix(key) << Integer.SIZE);
+    }
 
-/** Returns the smallest key of {@code table}. */
+    /** Returns the smallest key of {@code table}. */
     public static byte[] createStartKey(byte table) {
         return new byte[] {table};
     }

@@ -1,20 +1,20 @@
 package io.shardgate.disk.store;
 
-import java.util.Objects;
-import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileDeleter;
+import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -69,20 +69,26 @@ public final class Checkpoints {
     }
 
     /** Returns a new, durable store directory with hard links to the table files of a served checkpoint. */
-public Path cloneCheckpoint(String checkpointId) throws IOException {
-  ServedCheckpoint checkpoint = Objects.requireNonNull(findCheckpoint(checkpointId));
-  deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
-  Path directory = Files.createDirectory(parentDirectory.resolve("checkpoint-" + UUID.randomUUID()));
-  for (CheckpointFile file : checkpoint.files()) {
-    Path source = checkpoint.directory().resolve(file.name());
-    if (file.name().endsWith(FileVerifier.TABLE_SUFFIX)) { Files.createLink(directory.resolve(file.name()), source); }
-    else { try (FileChannel copy = FileChannel.open(Files.copy(source, directory.resolve(file.name())), StandardOpenOption.WRITE)) { copy.force(true); } }
-  }
-  StoreDirectory.writeFormatFile(directory);
-  return directory;
-}
+    public Path cloneCheckpoint(String checkpointId) throws IOException {
+        ServedCheckpoint checkpoint = Objects.requireNonNull(findCheckpoint(checkpointId));
+        deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
+        Path directory = Files.createDirectory(parentDirectory.resolve("checkpoint-" + UUID.randomUUID()));
+        for (CheckpointFile file : checkpoint.files()) {
+            Path source = checkpoint.directory().resolve(file.name());
+            if (file.name().endsWith(FileVerifier.TABLE_SUFFIX)) {
+                Files.createLink(directory.resolve(file.name()), source);
+            } else {
+                try (FileChannel copy = FileChannel.open(
+                        Files.copy(source, directory.resolve(file.name())), StandardOpenOption.WRITE)) {
+                    copy.force(true);
+                }
+            }
+        }
+        StoreDirectory.writeFormatFile(directory);
+        return directory;
+    }
 
-public void deleteCheckpoint(String checkpointId) throws IOException {
+    public void deleteCheckpoint(String checkpointId) throws IOException {
         ServedCheckpoint checkpoint = checkpointsById.remove(checkpointId);
         if (checkpoint != null) {
             deleter.deleteIfExists(checkpoint.directory());

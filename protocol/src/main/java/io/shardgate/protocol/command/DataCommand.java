@@ -106,7 +106,8 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
         };
     }
 
-
-/** Returns whether the command is complete on whichever shard has {@link #slot}. */
-public boolean hasSingleSlot() { return slot != MULTIPLE_SLOTS && type != CommandType.SHARDSCAN; }
+    /** Returns whether the command is complete on whichever shard has {@link #slot}. */
+    public boolean hasSingleSlot() {
+        return slot != MULTIPLE_SLOTS && type != CommandType.SHARDSCAN;
+    }
 }

@@ -122,12 +122,16 @@ public final class PoolTable {
     }
 
     /** Returns whether {@code shardId} is not split, and all of its ancestors are. */
-public boolean isLeaf(int shardId) {
-  for (int id = shardId; !ShardIds.isRoot(id); id = ShardIds.getParentId(id)) { if (!isSplit(ShardIds.getParentId(id))) { return false; } }
-  return !isSplit(shardId);
-}
+    public boolean isLeaf(int shardId) {
+        for (int id = shardId; !ShardIds.isRoot(id); id = ShardIds.getParentId(id)) {
+            if (!isSplit(ShardIds.getParentId(id))) {
+                return false;
+            }
+        }
+        return !isSplit(shardId);
+    }
 
-/** Returns the shards that are not split, in the order of their pools and slots. */
+    /** Returns the shards that are not split, in the order of their pools and slots. */
     public List<Integer> listShardIds() {
         return IntStream.range(0, getRootCount())
                 .flatMap(rootId -> ShardIds.streamLeaves(rootId, this::isSplit))

@@ -103,8 +103,7 @@ final class CommandBatcher {
             List<byte[]> replies = result.isError() ? List.of(result.reply()) : RespValues.splitArray(result.reply());
             if (first.session != null
                     && replies.stream()
-                            .anyMatch(
-                                    reply -> SessionReplies.revealsNewerState(first.session, result, reply))) {
+                            .anyMatch(reply -> SessionReplies.revealsNewerState(first.session, result, reply))) {
                 router.announceFloor(
                         result.shardId(), result.sequence(), () -> completeBatch(batch, exec, result, replies));
             } else {
@@ -113,8 +112,7 @@ final class CommandBatcher {
         });
     }
 
-    private void completeBatch(
-            List<PendingCommand> batch, DataCommand exec, CallResult result, List<byte[]> replies) {
+    private void completeBatch(List<PendingCommand> batch, DataCommand exec, CallResult result, List<byte[]> replies) {
         if (result.isError()) {
             batch.forEach(pending -> pipeline.failCommand(
                     pending, result, SessionReplies.appendToken(pending.session, result, result.reply())));
@@ -129,12 +127,9 @@ final class CommandBatcher {
             SessionOptions session = pending.session;
             byte[] prefix = session == null || reply[0] == '-'
                     ? null
-                    : SessionReplies.encodeTokenPrefix(
-                            session.token(),  new CallResult[] {result});
+                    : SessionReplies.encodeTokenPrefix(session.token(), new CallResult[] {result});
             pipeline.completeCommand(
-                    pending,
-                    prefix,
-                    reply[0] == '-' ? SessionReplies.appendToken(session, result, reply) : reply);
+                    pending, prefix, reply[0] == '-' ? SessionReplies.appendToken(session, result, reply) : reply);
         }
     }
 

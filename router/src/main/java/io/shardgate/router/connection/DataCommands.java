@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.command.PoolTable;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -11,6 +10,7 @@ import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.SequenceFloors;
@@ -110,7 +110,10 @@ final class DataCommands {
                 part.command(),
                 session == null ? NO_SEQUENCE : part.findTokenSequence(session.token(), router.getPools()),
                 session == null || pending.isWrite ? NO_SEQUENCE : computeFloor(part.shardId(), slots),
-                session != null && (session.isFresh() || slots.length == 0 || (!pending.isWrite && hasOnlyRelatedEntries(session.token(), part))),
+                session != null
+                        && (session.isFresh()
+                                || slots.length == 0
+                                || (!pending.isWrite && hasOnlyRelatedEntries(session.token(), part))),
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
@@ -138,10 +141,12 @@ final class DataCommands {
     }
 
     /** A session's first read of a child is fresh. The entry of an ancestor is still sent, so that a lost one is refused. */
-private boolean hasOnlyRelatedEntries(SessionToken token, ShardCommand part) {
- return token.getSequence(part.shardId()) == NO_SEQUENCE && part.findTokenSequence(token, router.getPools()) != NO_SEQUENCE; }
+    private boolean hasOnlyRelatedEntries(SessionToken token, ShardCommand part) {
+        return token.getSequence(part.shardId()) == NO_SEQUENCE
+                && part.findTokenSequence(token, router.getPools()) != NO_SEQUENCE;
+    }
 
-private long computeFloor(int shardId, int[] slots) {
+    private long computeFloor(int shardId, int[] slots) {
         long floorSequence = floors.getShardFloor(shardId);
         for (int slot : slots) {
             floorSequence = Math.max(floorSequence, floors.getFloor(slot));
@@ -153,7 +158,8 @@ private long computeFloor(int shardId, int[] slots) {
         if (pipeline.isClosed() && !command.isWrite()) {
             return;
         }
-        PoolTable pools = router.getPools(); List<ShardCommand> parts = ShardCommand.splitCommand(command, pools);
+        PoolTable pools = router.getPools();
+        List<ShardCommand> parts = ShardCommand.splitCommand(command, pools);
         long requestBytes = Arguments.estimateHeapBytes(command.arguments());
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
@@ -175,22 +181,29 @@ private long computeFloor(int shardId, int[] slots) {
                 batcher.sendBatch(pending, parts.getFirst().shardId());
                 return;
             }
-            sendCommand(pending, command, pools, parts); }); }
+            sendCommand(pending, command, pools, parts);
+        });
+    }
 
-/** {@code parts} are those of {@code command} in {@code pools}. */
-private void sendCommand(PendingCommand pending, DataCommand command, PoolTable pools, List<ShardCommand> parts) {
- SessionOptions session = pending.session;
- ResultCollector collector = new ResultCollector(pending, parts, results -> {
-  byte[] prefix = session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), results);
-  byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, pools, parts, results);
-  // The parts must be unreachable before a conversion to RESP2 copies the reply again.
-  Arrays.fill(results, null);
-  pipeline.completeCommand(pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply)); }); collector.replanner = () -> sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
- collector.sendNextParts();
-}
+    /** {@code parts} are those of {@code command} in {@code pools}. */
+    private void sendCommand(PendingCommand pending, DataCommand command, PoolTable pools, List<ShardCommand> parts) {
+        SessionOptions session = pending.session;
+        ResultCollector collector = new ResultCollector(pending, parts, results -> {
+            byte[] prefix = session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), results);
+            byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, pools, parts, results);
+            // The parts must be unreachable before a conversion to RESP2 copies the reply again.
+            Arrays.fill(results, null);
+            pipeline.completeCommand(
+                    pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply));
+        });
+        collector.replanner = () ->
+                sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
+        collector.sendNextParts();
+    }
 
     /** Combines the replies of a {@code DBSIZE}, {@code EXISTS} or {@code MGET} that spans shards. */
-    private static byte[] combineReplies(DataCommand command, PoolTable pools, List<ShardCommand> parts, CallResult[] results) {
+    private static byte[] combineReplies(
+            DataCommand command, PoolTable pools, List<ShardCommand> parts, CallResult[] results) {
         if (command.type() != CommandType.MGET) {
             long keyCount = 0;
             for (CallResult result : results) {
@@ -203,8 +216,7 @@ private void sendCommand(PendingCommand pending, DataCommand command, PoolTable 
         List<byte[]> keys = command.getKeys();
         return RespValues.interleaveArrays(
                 Arrays.stream(results).map(CallResult::reply).toList(),
-                keyIndex -> Objects.requireNonNull(
-                        partIndexesByShardId.get(pools.computeShardId(keys.get(keyIndex)))));
+                keyIndex -> Objects.requireNonNull(partIndexesByShardId.get(pools.computeShardId(keys.get(keyIndex)))));
     }
 
     /** Sends the parts of one command, and waits for them. After an error it sends no further part, and keeps no further reply. */
@@ -215,11 +227,11 @@ private void sendCommand(PendingCommand pending, DataCommand command, PoolTable 
         private final Consumer<CallResult[]> callback;
         private final boolean isPaced;
         private final RequestOrigin origin;
-        
-/** Starts the command again after a split. Absent if each part has a single slot. */
-private @Nullable Runnable replanner;
 
-private int sentCount;
+        /** Starts the command again after a split. Absent if each part has a single slot. */
+        private @Nullable Runnable replanner;
+
+        private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
         private @Nullable CallResult error;
@@ -259,8 +271,7 @@ private int sentCount;
             if (error == null && result.isError()) {
                 error = new CallResult(
                         result.status(),
-                        SessionReplies.appendToken(
-                                pending.session, result, result.reply()),
+                        SessionReplies.appendToken(pending.session, result, result.reply()),
                         result.sequence());
             } else if (error == null) {
                 results[partIndex] = result;
@@ -278,7 +289,10 @@ private int sentCount;
                 pipeline.getCredit().recordReadReply((int) replyBytes);
             }
             if (error == null) {
-                callback.accept(results); } else if (error.status() == CallResult.Status.SPLIT) { Objects.requireNonNull(replanner).run(); } else {
+                callback.accept(results);
+            } else if (error.status() == CallResult.Status.SPLIT) {
+                Objects.requireNonNull(replanner).run();
+            } else {
                 pipeline.failCommand(pending, error, error.reply());
             }
         }

@@ -17,13 +17,15 @@ record MultiplexOptions(
         boolean isFragmenting,
         boolean hasDeadlines,
         boolean supportsPools,
-        boolean supportsTransactions, boolean supportsSplits,
+        boolean supportsTransactions,
+        boolean supportsSplits,
         byte @Nullable [] clientName) {
     static MultiplexOptions parseOptions(byte[][] arguments) {
         boolean isFragmenting = false;
         boolean hasDeadlines = false;
         boolean supportsPools = false;
-        boolean supportsTransactions = false; boolean supportsSplits = false;
+        boolean supportsTransactions = false;
+        boolean supportsSplits = false;
         byte[] clientName = null;
         for (int index = 1; index < arguments.length; index++) {
             if (Arguments.isKeyword(arguments[index], "FRAGMENTS")) {
@@ -33,7 +35,9 @@ record MultiplexOptions(
             } else if (Arguments.isKeyword(arguments[index], "POOLS")) {
                 supportsPools = true;
             } else if (Arguments.isKeyword(arguments[index], "TRANSACTIONS")) {
-                supportsTransactions = true; } else if (Arguments.isKeyword(arguments[index], "SPLITS")) { supportsSplits = true;
+                supportsTransactions = true;
+            } else if (Arguments.isKeyword(arguments[index], "SPLITS")) {
+                supportsSplits = true;
             } else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
                 clientName = ClientState.parseName(arguments[++index]);
             } else {
@@ -41,6 +45,7 @@ record MultiplexOptions(
                         "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [TRANSACTIONS] [SPLITS] [CLIENT <name>]");
             }
         }
-        return new MultiplexOptions(isFragmenting, hasDeadlines, supportsPools, supportsTransactions, supportsSplits, clientName);
+        return new MultiplexOptions(
+                isFragmenting, hasDeadlines, supportsPools, supportsTransactions, supportsSplits, clientName);
     }
 }

@@ -1,9 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.protocol.FoldedSequences;
-import java.util.HashSet;
-import java.util.Set;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_WINDOW_BYTES;
@@ -11,7 +7,9 @@ import static io.shardgate.protocol.admission.AdmissionLimits.CONNECTION_WINDOW_
 import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
 
 import io.shardgate.protocol.CallSequences;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.DataCommand;
@@ -25,8 +23,10 @@ import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.Priority;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +72,13 @@ final class MultiplexedCalls {
     private final ReplyFragments fragments;
     private final ClientState client;
     private final StallGuard stallGuard;
-    private final Set<Integer> announcedShardIds = new HashSet<>(); private int announcedPoolCount = 1;
+    private final Set<Integer> announcedShardIds = new HashSet<>();
+    private int announcedPoolCount = 1;
     private boolean isFragmenting;
     private boolean hasDeadlines;
     private boolean supportsPools;
-    private boolean supportsTransactions; private boolean supportsSplits;
+    private boolean supportsTransactions;
+    private boolean supportsSplits;
 
     /** When a call last began to arrive, was complete, or had its progress reported. */
     private long uploadStartNanos;
@@ -104,7 +106,8 @@ final class MultiplexedCalls {
         isFragmenting |= options.isFragmenting();
         hasDeadlines |= options.hasDeadlines();
         supportsPools |= options.supportsPools();
-        supportsTransactions |= options.supportsTransactions(); supportsSplits |= options.supportsSplits();
+        supportsTransactions |= options.supportsTransactions();
+        supportsSplits |= options.supportsSplits();
         uploadStartNanos = router.getEnvironment().getNanoTime();
     }
 
@@ -300,21 +303,30 @@ final class MultiplexedCalls {
     }
 
     /** Returns whether the client keeps the entry of {@code shardId} under the ID of its root. */
-private boolean isFolding(int shardId) { return !supportsSplits && !ShardIds.isRoot(shardId); }
+    private boolean isFolding(int shardId) {
+        return !supportsSplits && !ShardIds.isRoot(shardId);
+    }
 
-private long computeEntry(CallResult result, long tokenSequence) {
- long entry = result.computeTokenEntry(tokenSequence);
- return entry != NO_SEQUENCE && isFolding(result.shardId()) ? FoldedSequences.foldSequence(tokenSequence, router.getEnvironment().getWallClockMillis()) : entry;
-}
+    private long computeEntry(CallResult result, long tokenSequence) {
+        long entry = result.computeTokenEntry(tokenSequence);
+        return entry != NO_SEQUENCE && isFolding(result.shardId())
+                ? FoldedSequences.foldSequence(
+                        tokenSequence, router.getEnvironment().getWallClockMillis())
+                : entry;
+    }
 
-/** The client must know a child before it records that child's first sequence. */
-private void announceShard(int shardId) {
- if (supportsSplits && !ShardIds.isRoot(shardId) && announcedShardIds.add(shardId)) {
-  channel.writeBytes(new RespWriter().writePushHeader(2).writeBulkString("shard").writeInteger(shardId).toByteArray());
- }
-}
+    /** The client must know a child before it records that child's first sequence. */
+    private void announceShard(int shardId) {
+        if (supportsSplits && !ShardIds.isRoot(shardId) && announcedShardIds.add(shardId)) {
+            channel.writeBytes(new RespWriter()
+                    .writePushHeader(2)
+                    .writeBulkString("shard")
+                    .writeInteger(shardId)
+                    .toByteArray());
+        }
+    }
 
-private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
+    private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
         long timeoutMillis = Arguments.parseInteger(timeoutText, "ERR timeout-ms must be an integer");
         if (timeoutMillis < 0) {
             throw new CommandException("ERR timeout-ms=" + timeoutMillis + " must not be negative");
@@ -360,12 +372,16 @@ private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
 
     /** One unanswered call. It copies what its result needs from the request, which has left the CPU cache by then. */
     private final class PendingCall implements Consumer<CallResult> {
-        private final Arrival arrival; private final long callId;
+        private final Arrival arrival;
+        private final long callId;
         private final long tokenSequence;
         private final long requestBytes;
         private final @Nullable DataCommand scanCommand;
 
-        PendingCall(Arrival arrival, ShardRequest request) { this.arrival = arrival; this.callId = arrival.callId(); this.requestBytes = arrival.requestBytes();
+        PendingCall(Arrival arrival, ShardRequest request) {
+            this.arrival = arrival;
+            this.callId = arrival.callId();
+            this.requestBytes = arrival.requestBytes();
             tokenSequence = request.tokenSequence();
             scanCommand = CallCursors.hasScan(request.command()) ? request.command() : null;
         }
@@ -373,14 +389,15 @@ private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
         @Override
         public void accept(CallResult result) {
             countCall(-1, requestBytes);
-            if (result.status() == CallResult.Status.SPLIT) { admitCall(arrival, PoolRefresher.Outcome.NOT_REFRESHED); } else if (!isClosed) {
+            if (result.status() == CallResult.Status.SPLIT) {
+                admitCall(arrival, PoolRefresher.Outcome.NOT_REFRESHED);
+            } else if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence); announceShard(result.shardId());
+                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence);
+                announceShard(result.shardId());
                 writeReply(
-                        callId,
-                        CallSequences.encodeSequence(computeEntry(result, tokenSequence), dropsEntries),
-                        reply);
+                        callId, CallSequences.encodeSequence(computeEntry(result, tokenSequence), dropsEntries), reply);
             }
             progressListener.run();
         }

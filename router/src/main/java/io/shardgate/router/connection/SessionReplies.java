@@ -7,18 +7,27 @@ import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.dispatch.CallResult;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the new session token to the reply of a {@code SESSION} command. */
 final class SessionReplies {
     private SessionReplies() {}
 
-    static byte[] encodeTokenPrefix(SessionToken token,  CallResult[] results) {
+    static byte[] encodeTokenPrefix(SessionToken token, CallResult[] results) {
         SessionToken newToken = token;
         for (CallResult result : results) {
- if (result.sequence() != NO_SEQUENCE) { newToken = newToken.raiseEntry(result.shardId(), result.computeTokenEntry(token.getInheritedSequence(result.shardId()))); } }
-        for (CallResult result : results) { if (result.sequence() != NO_SEQUENCE && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) { newToken = newToken.retainEntry(result.shardId()); } } byte[] text = newToken.encodeText();
+            if (result.sequence() != NO_SEQUENCE) {
+                newToken = newToken.raiseEntry(
+                        result.shardId(), result.computeTokenEntry(token.getInheritedSequence(result.shardId())));
+            }
+        }
+        for (CallResult result : results) {
+            if (result.sequence() != NO_SEQUENCE
+                    && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
+                newToken = newToken.retainEntry(result.shardId());
+            }
+        }
+        byte[] text = newToken.encodeText();
         return new RespWriter(text.length + 32)
                 .writeArrayHeader(2)
                 .writeBulkString(text)
@@ -39,7 +48,7 @@ final class SessionReplies {
     }
 
     /** Appends the session's new token to an {@code error} that {@link #revealsNewerState}. */
-    static byte[] appendToken(@Nullable SessionOptions session,  CallResult result, byte[] error) {
+    static byte[] appendToken(@Nullable SessionOptions session, CallResult result, byte[] error) {
         if (session == null || !revealsNewerState(session, result, error)) {
             return error;
         }

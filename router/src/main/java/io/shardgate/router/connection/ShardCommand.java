@@ -103,9 +103,13 @@ record ShardCommand(int shardId, DataCommand command) {
         return pools.getPool(poolIndex);
     }
 
-/** Returns the highest entry of {@code token} for the command's slots, or for the first slot of a transaction. For a single slot, it does not depend on the known splits. */
-long findTokenSequence(SessionToken token, PoolTable pools) {
- DataCommand home = command.hasSingleSlot() || command.steps().isEmpty() ? command : command.steps().getFirst();
- return token.findMaxSequence(entryId -> entryId == shardId || (ShardIds.haveCommonSlots(entryId, shardId) && (!home.hasSingleSlot() || pools.getSlots(entryId).containsSlot(home.slot()))));
-}
+    /** Returns the highest entry of {@code token} for the command's slots, or for the first slot of a transaction. For a single slot, it does not depend on the known splits. */
+    long findTokenSequence(SessionToken token, PoolTable pools) {
+        DataCommand home = command.hasSingleSlot() || command.steps().isEmpty()
+                ? command
+                : command.steps().getFirst();
+        return token.findMaxSequence(entryId -> entryId == shardId
+                || (ShardIds.haveCommonSlots(entryId, shardId)
+                        && (!home.hasSingleSlot() || pools.getSlots(entryId).containsSlot(home.slot()))));
+    }
 }

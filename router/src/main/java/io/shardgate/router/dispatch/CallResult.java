@@ -1,10 +1,10 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.protocol.ShardIds;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.ShardIds;
 
 /**
  * The outcome of a {@link ShardRequest}.
@@ -32,8 +32,8 @@ public record CallResult(Status status, byte[] reply, long sequence, long transa
         /** The write may have been applied, or may be applied later. */
         TIMEOUT,
         BADTOKEN,
-/** A read of several slots was not executed, because its shard was split. Its command must be planned again. */
-SPLIT,
+        /** A read of several slots was not executed, because its shard was split. Its command must be planned again. */
+        SPLIT,
         /** Not applied, now or later. A retry helps only after space was freed. */
         NOSPACE,
         /** An ordered request was not applied, now or later, because its shard is down or its slot has an unresolved write. */
@@ -51,9 +51,10 @@ SPLIT,
     public static final CallResult BEHIND_UNRESOLVED_WRITE = createError(
             Status.CLUSTERDOWN, "not executed, because the outcome of an earlier write on its slot is unknown");
 
-    public static final CallResult SPLIT = new CallResult(Status.SPLIT, RespWriter.encodeError("TRYAGAIN the shard was split"), NO_SEQUENCE);
+    public static final CallResult SPLIT =
+            new CallResult(Status.SPLIT, RespWriter.encodeError("TRYAGAIN the shard was split"), NO_SEQUENCE);
 
-public static final CallResult REPLY_TOO_LARGE = createCommandError(Limits.REPLY_TOO_LARGE_ERROR);
+    public static final CallResult REPLY_TOO_LARGE = createCommandError(Limits.REPLY_TOO_LARGE_ERROR);
 
     /** Returns an error that the command itself causes, and no fault. */
     public static CallResult createCommandError(String errorText) {
@@ -92,7 +93,8 @@ public static final CallResult REPLY_TOO_LARGE = createCommandError(Limits.REPLY
     }
 
     public CallResult withReply(byte[] newReply) {
-        return new CallResult(status, newReply, sequence, transactionSequence, shardId); }
+        return new CallResult(status, newReply, sequence, transactionSequence, shardId);
+    }
 
     /** Returns this result of a home as that of its whole transaction. */
     public CallResult asTransactionResult() {

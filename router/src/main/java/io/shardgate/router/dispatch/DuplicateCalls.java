@@ -75,7 +75,14 @@ final class DuplicateCalls {
             return null;
         }
         // The write may have run before the duplicate arrived, so its sequence must not start a session.
-        return duplicate.isWrite ? new CallResult(Status.DUPLICATE, result.reply(), result.sequence(), result.transactionSequence(), result.shardId()) : result;
+        return duplicate.isWrite
+                ? new CallResult(
+                        Status.DUPLICATE,
+                        result.reply(),
+                        result.sequence(),
+                        result.transactionSequence(),
+                        result.shardId())
+                : result;
     }
 
     private static boolean isJoinable(RoutedRequest request) {

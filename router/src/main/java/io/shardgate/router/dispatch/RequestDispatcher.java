@@ -1,8 +1,5 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.protocol.command.PoolTable;
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.protocol.command.DataCommand;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -10,9 +7,12 @@ import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
 import io.shardgate.router.dispatch.StallObserver.Decision;
@@ -97,7 +97,8 @@ public final class RequestDispatcher {
     public void handleOutageNotice(OutageNotice notice) {
         if (notice.clusterId() == routes.getClusterId()) {
             outages.handleReport(notice.shardIds().stream()
-                    .filter(shardId -> ShardIds.getRootId(shardId) < routes.getPools().getRootCount())
+                    .filter(shardId ->
+                            ShardIds.getRootId(shardId) < routes.getPools().getRootCount())
                     .toList());
         }
     }
@@ -246,8 +247,11 @@ public final class RequestDispatcher {
         if (withholdAfterStall(request, nowNanos) || withholdBehindUnresolvedWrite(request, nowNanos)) {
             return;
         }
-        if (!followSplits(request)) { completeRequest(request, CallResult.SPLIT, nowNanos); return; }
-if (!reserveExpectedReply(request)) {
+        if (!followSplits(request)) {
+            completeRequest(request, CallResult.SPLIT, nowNanos);
+            return;
+        }
+        if (!reserveExpectedReply(request)) {
             handleMissingCredit(request, nowNanos);
             return;
         }
@@ -365,15 +369,19 @@ if (!reserveExpectedReply(request)) {
     }
 
     /** Returns false if the request's shard was split, and its command may now span shards. A write keeps its request ID. */
-private boolean followSplits(RoutedRequest request) {
- PoolTable pools = routes.getPools();
- if (pools.isLeaf(request.shardId)) { return true; }
- DataCommand command = request.shardRequest.command();
- if (command.hasSingleSlot()) { request.changeShard(pools.findLeafId(ShardIds.getRootId(request.shardId), command.slot())); }
- return command.hasSingleSlot();
-}
+    private boolean followSplits(RoutedRequest request) {
+        PoolTable pools = routes.getPools();
+        if (pools.isLeaf(request.shardId)) {
+            return true;
+        }
+        DataCommand command = request.shardRequest.command();
+        if (command.hasSingleSlot()) {
+            request.changeShard(pools.findLeafId(ShardIds.getRootId(request.shardId), command.slot()));
+        }
+        return command.hasSingleSlot();
+    }
 
-/** Routes a request for which a window has room. */
+    /** Routes a request for which a window has room. */
     private void admitRequest(RoutedRequest request, long nowNanos) {
         if (!shedIfLate(request, nowNanos)) {
             routeRequest(request, nowNanos);
@@ -413,11 +421,13 @@ private boolean followSplits(RoutedRequest request) {
         ShardRequest shardRequest = request.shardRequest;
         node.peer.sendMessage(new DataRequest(
                 requests.assignCallId(request),
-                routes.getClusterId(), request.shardId,
+                routes.getClusterId(),
+                request.shardId,
                 request.generation,
                 request.term,
                 shardRequest.tokenSequence(),
-                shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()), request.requestId,
+                shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()),
+                request.requestId,
                 shardRequest.command().arguments(),
                 shardRequest.floorSequence(),
                 request.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,

@@ -85,7 +85,8 @@ public final class ResponseHandler {
         if (request.reservation.reserveReply(reply.reply().length)) {
             dispatcher.completeRequest(
                     request,
-                    new CallResult(status, reply.reply(), reply.sequence(), reply.transactionSequence(), request.entryShardId),
+                    new CallResult(
+                            status, reply.reply(), reply.sequence(), reply.transactionSequence(), request.entryShardId),
                     nowNanos);
         } else {
             request.isOutcomeUnknown |= request.hasEffect;

@@ -1,11 +1,11 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.protocol.FoldedSequences;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
@@ -64,12 +64,11 @@ final class RoutedRequest {
     /** Copies from the request, which spare the timeout check of thousands of waiting requests a cache miss for each. */
     final long deadlineNanos;
 
-    
-/** The shard of the next send. */
-int shardId;
+    /** The shard of the next send. */
+    int shardId;
 
-/** The smallest shard that the request was routed to. The sequence of a reply to any send is a valid entry of it. */
-int entryShardId;
+    /** The smallest shard that the request was routed to. The sequence of a reply to any send is a valid entry of it. */
+    int entryShardId;
 
     /** Whether this is a read that needs a read index whatever the member's position. */
     boolean isFreshRead;
@@ -164,9 +163,12 @@ int entryShardId;
         this.isOrdered = shardRequest.isOrdered();
         this.hasOwnRequestId = shardRequest.requestId() == null;
         this.deadlineNanos = shardRequest.deadlineNanos();
-        this.shardId = shardRequest.shardId(); this.entryShardId = shardId;
-        this.isFreshRead =
-                !isWrite && (shardRequest.isFresh() || shardRequest.tokenSequence() == DataMessage.NO_SEQUENCE || FoldedSequences.isFolded(shardRequest.tokenSequence()));
+        this.shardId = shardRequest.shardId();
+        this.entryShardId = shardId;
+        this.isFreshRead = !isWrite
+                && (shardRequest.isFresh()
+                        || shardRequest.tokenSequence() == DataMessage.NO_SEQUENCE
+                        || FoldedSequences.isFolded(shardRequest.tokenSequence()));
         this.requestBytes = countBytes(shardRequest.command().arguments());
         this.shape = isWrite ? 0 : replySizes.getShape(shardRequest.command());
         this.expectedReplyBytes = isWrite ? 0 : replySizes.estimateBytes(shape);
@@ -175,14 +177,14 @@ int entryShardId;
     }
 
     /** Continues on the shard that now has the request's slot. A session's first read of a shard is fresh. */
-void changeShard(int newShardId) {
- shardId = newShardId;
- entryShardId = Math.max(entryShardId, newShardId);
- isFreshRead = !isWrite;
- generation = 0;
-}
+    void changeShard(int newShardId) {
+        shardId = newShardId;
+        entryShardId = Math.max(entryShardId, newShardId);
+        isFreshRead = !isWrite;
+        generation = 0;
+    }
 
-State getState() {
+    State getState() {
         return state;
     }
 

@@ -1,7 +1,5 @@
 package io.shardgate.router.dispatch;
 
-import java.util.HashSet;
-import java.util.Set;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -14,10 +12,11 @@ import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.Shard;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides when ordered requests stop waiting for a shard. That takes both a report of the coordinator and this router's own evidence,
@@ -69,7 +68,8 @@ final class ShardOutages {
         if (isDown && (request.isWrite || request.isFreshRead || request.backoffNanos > 0)) {
             return true;
         }
-        boolean isReported = reportedShardIds.contains(request.shardId) && nowNanos - reportNanos < REPORT_LIFETIME_NANOS;
+        boolean isReported =
+                reportedShardIds.contains(request.shardId) && nowNanos - reportNanos < REPORT_LIFETIME_NANOS;
         return (isReported || isDown) && nowNanos - request.startNanos >= timeoutNanos;
     }
 
@@ -86,11 +86,13 @@ final class ShardOutages {
                 ShardRequest.createInternal(shardId, PROBE, NO_SEQUENCE, null, deadlineNanos), result -> {
                     boolean isDown = result.status() != Status.EXECUTED;
                     failedEpochsByShardId.compute(shardId, (_, _) -> isDown ? epoch : null);
-                    
+
                     if (isDown) {
                         environment.scheduleTask(
                                 RequestDispatcher.TIMEOUT_CHECK_INTERVAL_NANOS, () -> probeShard(shardId));
-                    } else { probedShardIds.remove(shardId); }
+                    } else {
+                        probedShardIds.remove(shardId);
+                    }
                 });
     }
 }

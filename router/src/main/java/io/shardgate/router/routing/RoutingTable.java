@@ -1,9 +1,5 @@
 package io.shardgate.router.routing;
 
-import io.shardgate.protocol.ShardIds;
-import java.util.HashSet;
-import java.util.Set;
-import io.shardgate.protocol.Slots;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -11,12 +7,16 @@ import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +30,13 @@ public final class RoutingTable {
     private final Map<Peer, Node> nodesByPeer = new HashMap<>();
     private final MapChecksums checksums = new MapChecksums();
     /** The root shards, by ID. */
-private Shard[] shards = new Shard[0];
+    private Shard[] shards = new Shard[0];
 
-private final Map<Integer, Shard> childrenByHashKey = new HashMap<>();
-private final Set<Integer> splitShardIds = new HashSet<>();
+    private final Map<Integer, Shard> childrenByHashKey = new HashMap<>();
+    private final Set<Integer> splitShardIds = new HashSet<>();
 
-/** Whether {@link #pools} lacks a change of {@link #splitShardIds}. */
-private boolean haveSplitsChanged;
+    /** Whether {@link #pools} lacks a change of {@link #splitShardIds}. */
+    private boolean haveSplitsChanged;
 
     private PoolTable pools = PoolTable.createInitial(0, 0);
     private PoolCatalog catalog = PoolCatalog.EMPTY;
@@ -56,7 +56,11 @@ private boolean haveSplitsChanged;
         return clusterId == offeredClusterId && pools.getPool(0).shardCount() == shardCount;
     }
 
-    public PoolTable getPools() { if (haveSplitsChanged) { haveSplitsChanged = false; pools = pools.withSplitShards(splitShardIds); }
+    public PoolTable getPools() {
+        if (haveSplitsChanged) {
+            haveSplitsChanged = false;
+            pools = pools.withSplitShards(splitShardIds);
+        }
         return pools;
     }
 
@@ -76,7 +80,8 @@ private boolean haveSplitsChanged;
     /** Returns a random shard, if possible one whose primary is responsive and in this router's region. */
     public int selectNearShardId() {
         int firstShardId = environment.getRandom().nextInt(shards.length);
-        int selectedId = firstShardId; int slot = splitShardIds.isEmpty() ? 0 : environment.getRandom().nextInt(Slots.SLOT_COUNT);
+        int selectedId = firstShardId;
+        int slot = splitShardIds.isEmpty() ? 0 : environment.getRandom().nextInt(Slots.SLOT_COUNT);
         for (int offset = 0; offset < shards.length; offset++) {
             int shardId = getPools().findLeafId((firstShardId + offset) % shards.length, slot);
             Group group = findGroup(getShard(shardId).groupId);
@@ -113,11 +118,15 @@ private boolean haveSplitsChanged;
         return checksums.listChecksums();
     }
 
-    public int getShardCount() { return shards.length;
+    public int getShardCount() {
+        return shards.length;
     }
 
     public Shard getShard(int shardId) {
-        return ShardIds.isRoot(shardId) ? shards[shardId] : childrenByHashKey.computeIfAbsent(ShardIds.computeHashKey(shardId), _ -> new Shard()); }
+        return ShardIds.isRoot(shardId)
+                ? shards[shardId]
+                : childrenByHashKey.computeIfAbsent(ShardIds.computeHashKey(shardId), _ -> new Shard());
+    }
 
     public @Nullable Group findGroup(int groupId) {
         return groupsById.get(groupId);
@@ -150,12 +159,15 @@ private boolean haveSplitsChanged;
         if (route.shardId() < 0 || ShardIds.getRootId(route.shardId()) >= shards.length) {
             return false;
         }
-        Shard shard = getShard(route.shardId()); route.listChildRoutes().forEach(childRoute -> updateShard(childRoute, false));
+        Shard shard = getShard(route.shardId());
+        route.listChildRoutes().forEach(childRoute -> updateShard(childRoute, false));
         if (route.generation() <= shard.generation && !(isPublished && shard.streamId != streamId)) {
             return false;
         }
         checksums.replaceShard(new ShardRoute(route.shardId(), shard.generation, shard.groupId), route);
-        haveSplitsChanged |= route.isSplit() ? splitShardIds.add(route.shardId()) : splitShardIds.remove(route.shardId()); shard.generation = route.generation();
+        haveSplitsChanged |=
+                route.isSplit() ? splitShardIds.add(route.shardId()) : splitShardIds.remove(route.shardId());
+        shard.generation = route.generation();
         shard.groupId = route.groupId();
         shard.streamId = streamId;
         return true;

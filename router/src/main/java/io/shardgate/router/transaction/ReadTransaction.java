@@ -105,6 +105,8 @@ final class ReadTransaction {
         List<byte[]> replies = results.stream().map(CallResult::reply).toList();
 
         byte[] reply = TransactionReplies.mergeReplies(plan.partIndexes(), replies);
-        callback.accept(new CallResult(CallResult.Status.EXECUTED, reply, homeResult.sequence(), 0, homeResult.shardId()).asTransactionResult());
+        callback.accept(
+                new CallResult(CallResult.Status.EXECUTED, reply, homeResult.sequence(), 0, homeResult.shardId())
+                        .asTransactionResult());
     }
 }

@@ -50,7 +50,9 @@ record TransactionContext(
         ShardRequest request = new ShardRequest(
                 shardId,
                 command,
-                shardId == computeShardId(requireNonNull(transaction.command().findFirstKey())) ? transaction.tokenSequence() : NO_SEQUENCE,
+                shardId == computeShardId(requireNonNull(transaction.command().findFirstKey()))
+                        ? transaction.tokenSequence()
+                        : NO_SEQUENCE,
                 NO_SEQUENCE,
                 !command.isWrite(),
                 isDecide ? transaction.requestId() : null,

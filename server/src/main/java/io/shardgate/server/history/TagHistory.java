@@ -54,8 +54,11 @@ public final class TagHistory implements WriteFeed.Listener {
             throw new IOException("the checkpoint of shardId=" + baseChain.shardId()
                     + " has rows of release 0.1.0, which only the restore of a cluster reads");
         }
-        TagHistory history =
-                new TagHistory(time.toEpochMilli(), rows, new WriteDecoders(archive, (_, key) -> tag.isTagOf(key)), laterWriteListener);
+        TagHistory history = new TagHistory(
+                time.toEpochMilli(),
+                rows,
+                new WriteDecoders(archive, (_, key) -> tag.isTagOf(key)),
+                laterWriteListener);
         WriteFeed feed = new WriteFeed(archive, basePoint, history);
         for (PointName name : names.subList(names.indexOf(baseName), names.size())) {
             Optional<ShardChain> chain = archive.readPoint(name).findChainOfKey(archive.clusterId(), tag.createKey());

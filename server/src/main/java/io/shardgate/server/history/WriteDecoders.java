@@ -1,6 +1,5 @@
 package io.shardgate.server.history;
 
-import io.shardgate.protocol.ShardIds;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
@@ -13,6 +12,7 @@ import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.commands.transaction.LoggedTransaction;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.log.ShardWrite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +34,7 @@ public final class WriteDecoders {
     private @Nullable ArchivedRows chunkSource;
 
     /** {@code keyFilter} gets a shard ID and a key. */
-public WriteDecoders(ClusterArchive archive, BiPredicate<Integer, byte[]> keyFilter) {
+    public WriteDecoders(ClusterArchive archive, BiPredicate<Integer, byte[]> keyFilter) {
         this.archive = archive;
         this.keyFilter = keyFilter;
     }

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.admin.AdminCommand.ResolveShard;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
@@ -10,6 +9,7 @@ import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.ShardDispute;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskHost;
 import io.shardgate.simulator.disk.DiskObserver;
@@ -86,12 +86,15 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
     }
 
     @Override
-public void handleClone(DiskHost host, StoreId storeId, StoreId sourceId) {
- ProcessCopies copies = getCopies(host);
- handleInstallation(host, storeId, copies.checkpointIdsByShardId.getOrDefault(sourceId.shardId(), ""));
- if (copies.confirmedShardIds.contains(sourceId.shardId())) { copies.confirmedShardIds.add(storeId.shardId()); } }
+    public void handleClone(DiskHost host, StoreId storeId, StoreId sourceId) {
+        ProcessCopies copies = getCopies(host);
+        handleInstallation(host, storeId, copies.checkpointIdsByShardId.getOrDefault(sourceId.shardId(), ""));
+        if (copies.confirmedShardIds.contains(sourceId.shardId())) {
+            copies.confirmedShardIds.add(storeId.shardId());
+        }
+    }
 
-@Override
+    @Override
     public void handleDelivery(Envelope envelope) {
         if (envelope.message() instanceof FollowReply reply && reply.snapshot() != null) {
             getCopies(envelope.receiver()).hasReceivedSnapshot = true;
@@ -193,8 +196,8 @@ public void handleClone(DiskHost host, StoreId storeId, StoreId sourceId) {
 
     private void checkScrubEnd(StorageHost primary, long index, long term, ScrubEnd end) {
         long distinctCount = end.digests().stream().distinct().count();
-        boolean isJustified =
-                ShardIds.streamPath(end.shardId()).anyMatch(alteredShardIds::contains) && (distinctCount == 3 || hasCopiedMajority(primary, end));
+        boolean isJustified = ShardIds.streamPath(end.shardId()).anyMatch(alteredShardIds::contains)
+                && (distinctCount == 3 || hasCopiedMajority(primary, end));
         GroupShard shard = new GroupShard(primary.getGroupId(), end.shardId());
         // A later scrub of an open dispute can void its decision.
         if (isJustified || (!end.disputedDiskIds().isEmpty() && disputedShards.contains(shard))) {

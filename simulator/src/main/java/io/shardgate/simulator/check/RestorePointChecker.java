@@ -1,12 +1,12 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.disk.ArchiveReplay;
 import io.shardgate.simulator.runtime.Envelope;
@@ -121,7 +121,8 @@ public final class RestorePointChecker implements NetworkObserver {
         Map<Integer, Long> requiredSequences =
                 dependencies.getOrDefault(new WriteId(chain.shardId(), chain.sequence()), Map.of());
         for (ShardChain other : chains) {
-            if (ShardIds.streamPath(other.shardId()).anyMatch(shardId -> other.sequence() < requiredSequences.getOrDefault(shardId, 0L))) {
+            if (ShardIds.streamPath(other.shardId())
+                    .anyMatch(shardId -> other.sequence() < requiredSequences.getOrDefault(shardId, 0L))) {
                 throw new InvariantViolation(
                         "ConsistentRestorePoint",
                         name + " has " + chain + ", whose last write followed sequences="

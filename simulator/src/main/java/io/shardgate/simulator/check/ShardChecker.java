@@ -1,8 +1,5 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.protocol.FoldedSequences;
-import io.shardgate.protocol.ShardIds;
-import java.util.function.IntPredicate;
 import static io.shardgate.simulator.runtime.ValueFormatter.formatValue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -11,7 +8,9 @@ import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
@@ -26,6 +25,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each answer of a storage node, and each applied batch, against the history of its shard (P2 to P5). */
@@ -61,7 +61,8 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     private final Set<Download> downloads = new HashSet<>();
     private final Map<CallKey, Call> calls = new HashMap<>();
-    private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>(); private boolean hasChildren;
+    private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>();
+    private boolean hasChildren;
 
     /** Returns the highest sequence of the shard in any reply so far. */
     public long getShownSequence(int shardId) {
@@ -69,10 +70,15 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     }
 
     /** Like {@link #getShownSequence}, for all shards that {@code isIncluded} accepts. */
-public long getMaxShownSequence(IntPredicate isIncluded) {
- return historiesByShardId.entrySet().stream().filter(entry -> isIncluded.test(entry.getKey())).mapToLong(entry -> entry.getValue().shownSequence).max().orElse(0); }
+    public long getMaxShownSequence(IntPredicate isIncluded) {
+        return historiesByShardId.entrySet().stream()
+                .filter(entry -> isIncluded.test(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().shownSequence)
+                .max()
+                .orElse(0);
+    }
 
-/** Returns the digest of a store that has been at {@code sequence}, if any has. */
+    /** Returns the digest of a store that has been at {@code sequence}, if any has. */
     @Nullable
     Long findDigest(int shardId, long sequence) {
         return getHistory(shardId).digestsBySequence.get(sequence);
@@ -96,7 +102,12 @@ public long getMaxShownSequence(IntPredicate isIncluded) {
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
             calls.put(
                     new CallKey(envelope.connectionId(), request.callId()),
-                    new Call(request, hasChildren ? getMaxShownSequence(shardId -> ShardIds.haveCommonSlots(shardId, request.shardId())) : getHistory(request.shardId()).shownSequence));
+                    new Call(
+                            request,
+                            hasChildren
+                                    ? getMaxShownSequence(
+                                            shardId -> ShardIds.haveCommonSlots(shardId, request.shardId()))
+                                    : getHistory(request.shardId()).shownSequence));
         }
     }
 
@@ -153,11 +164,18 @@ public long getMaxShownSequence(IntPredicate isIncluded) {
 
     private static void checkRead(StorageHost host, Call call, DataReply reply) {
         DataRequest request = call.request();
-        boolean isFresh = request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE || FoldedSequences.isFolded(request.tokenSequence());
+        boolean isFresh = request.isFresh()
+                || request.tokenSequence() == DataMessage.NO_SEQUENCE
+                || FoldedSequences.isFolded(request.tokenSequence());
         // The hint is 0 if the shard left the node while a worker thread ran the read.
         long position = reply.hints().committedSequence();
         if (position != 0
-                && position < Math.max(Math.max(FoldedSequences.getRequiredSequence(request.tokenSequence()), request.floorSequence()), reply.sequence())) {
+                && position
+                        < Math.max(
+                                Math.max(
+                                        FoldedSequences.getRequiredSequence(request.tokenSequence()),
+                                        request.floorSequence()),
+                                reply.sequence())) {
             throw createViolation("TokenRead", host, request, reply);
         }
         if (isFresh && reply.sequence() < call.shownSequence()) {
@@ -199,7 +217,8 @@ public long getMaxShownSequence(IntPredicate isIncluded) {
                 invariant, subject + " answered " + formatValue(request) + " with " + formatValue(reply));
     }
 
-    private ShardHistory getHistory(int shardId) { hasChildren |= !ShardIds.isRoot(shardId);
+    private ShardHistory getHistory(int shardId) {
+        hasChildren |= !ShardIds.isRoot(shardId);
         return historiesByShardId.computeIfAbsent(shardId, _ -> new ShardHistory());
     }
 }

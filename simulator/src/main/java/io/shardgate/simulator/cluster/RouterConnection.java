@@ -1,6 +1,5 @@
 package io.shardgate.simulator.cluster;
 
-import java.util.OptionalInt;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.netty.buffer.Unpooled;
@@ -13,6 +12,7 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ public final class RouterConnection {
     private final ArrayDeque<Consumer<Reply>> callbacks = new ArrayDeque<>();
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
-    private OptionalInt announcedShardId = OptionalInt.empty(); private long replyTimeoutNanos = 2 * SECOND;
+    private OptionalInt announcedShardId = OptionalInt.empty();
+    private long replyTimeoutNanos = 2 * SECOND;
 
     /** Commands that are sent at the same time arrive as one packet. */
     private long lastSendNanos = -1;
@@ -89,9 +90,11 @@ public final class RouterConnection {
     }
 
     /** Returns the last child that the router has announced. */
-public OptionalInt findAnnouncedShardId() { return announcedShardId; }
+    public OptionalInt findAnnouncedShardId() {
+        return announcedShardId;
+    }
 
-public void closeConnection() {
+    public void closeConnection() {
         callRouter(ClientConnection::handleClose);
         routerSide = null;
     }
@@ -119,7 +122,11 @@ public void closeConnection() {
         parser.appendBytes(Unpooled.wrappedBuffer(bytes));
         while (parser.parseNextReply()) {
             if (parser.isPush()) {
-                Reply push = Reply.convertValue(parser.readValue()); if (push.getElement(0).getText().equals("shard")) { announcedShardId = OptionalInt.of(Integer.parseInt(push.getElement(1).getText())); }
+                Reply push = Reply.convertValue(parser.readValue());
+                if (push.getElement(0).getText().equals("shard")) {
+                    announcedShardId =
+                            OptionalInt.of(Integer.parseInt(push.getElement(1).getText()));
+                }
                 continue;
             }
             Reply reply = Reply.convertValue(parser.readValue());

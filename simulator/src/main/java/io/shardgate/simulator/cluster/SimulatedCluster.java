@@ -1,9 +1,5 @@
 package io.shardgate.simulator.cluster;
 
-import io.shardgate.core.topology.ShardRoute;
-import java.util.HashSet;
-import java.util.Set;
-import io.shardgate.core.message.MapMessage;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -12,7 +8,9 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.MapMessage;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskObserver;
@@ -23,8 +21,10 @@ import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +48,21 @@ public final class SimulatedCluster {
     private final List<RouterHost> routers = new ArrayList<>();
     private final List<List<StorageHost>> groups = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
-    private final Set<Integer> splitShardIds = new HashSet<>(); private RecordLifetime recordLifetime = RecordLifetime.BOOT;
+    private final Set<Integer> splitShardIds = new HashSet<>();
+    private RecordLifetime recordLifetime = RecordLifetime.BOOT;
 
     public SimulatedCluster(SimulationContext context, ClusterSettings settings) {
         this.context = context;
         this.settings = settings;
         network = new Network(context, settings.timing());
-        network.addObserver(envelope -> { if (envelope.message() instanceof MapMessage.MapUpdate update) { update.shards().stream().filter(ShardRoute::isSplit).forEach(route -> splitShardIds.add(route.shardId())); } }); metadata = new MetadataEnsemble(context);
+        network.addObserver(envelope -> {
+            if (envelope.message() instanceof MapMessage.MapUpdate update) {
+                update.shards().stream()
+                        .filter(ShardRoute::isSplit)
+                        .forEach(route -> splitShardIds.add(route.shardId()));
+            }
+        });
+        metadata = new MetadataEnsemble(context);
         archive = new SimulatedArchive(context);
         for (int index = 0; index < COORDINATOR_COUNT; index++) {
             coordinators.add(new CoordinatorHost(
@@ -194,9 +202,11 @@ public final class SimulatedCluster {
     }
 
     /** Returns the shards that any coordinator has published as split. */
-public Set<Integer> getSplitShardIds() { return splitShardIds; }
+    public Set<Integer> getSplitShardIds() {
+        return splitShardIds;
+    }
 
-public SimulationContext getContext() {
+    public SimulationContext getContext() {
         return context;
     }
 

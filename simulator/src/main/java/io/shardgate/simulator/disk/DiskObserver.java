@@ -20,6 +20,5 @@ public interface DiskObserver {
     /** A store has reached {@code sequence}; {@code digest} is a hash of its rows. */
     default void handleStoreState(Host host, int shardId, long sequence, long digest) {}
 
-
-default void handleClone(DiskHost host, StoreId storeId, StoreId sourceId) {}
+    default void handleClone(DiskHost host, StoreId storeId, StoreId sourceId) {}
 }

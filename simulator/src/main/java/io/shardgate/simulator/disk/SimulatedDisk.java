@@ -40,7 +40,8 @@ public final class SimulatedDisk implements Disk {
     /** The checkpoints that share a damaged file with their store. */
     final Map<String, SimulatedShardStore> damagedStoresByCheckpointId = new TreeMap<>();
 
-    final Map<String, StoreId> storeIdsByCheckpointId = new TreeMap<>(); final List<SimulatedCopy> copies = new ArrayList<>();
+    final Map<String, StoreId> storeIdsByCheckpointId = new TreeMap<>();
+    final List<SimulatedCopy> copies = new ArrayList<>();
     private @Nullable VolumeSpace measuredSpace;
     private long measuredNanos;
     private boolean isLogOpen;
@@ -208,18 +209,24 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-public ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId) {
- performWrite(DiskOperation.INSTALL_COPY, () -> {
-  checkClosed(storeId, "installClone"); StoreId sourceId = Objects.requireNonNull(storeIdsByCheckpointId.get(checkpoint.checkpointId()));
-if (image.isCopy(sourceId)) { image.copiedStoreIds.add(storeId); }
-host.diskObservers.forEach(observer -> observer.handleClone(host, storeId, sourceId));
-  image.damagedStoreIds.remove(storeId);
-  if (damagedStoresByCheckpointId.containsKey(checkpoint.checkpointId())) { image.damagedStoreIds.add(storeId); }
-  image.stores.put(storeId, new Rows(Objects.requireNonNull(checkpoints.get(checkpoint.checkpointId()))));
- });
- return openStore(storeId); }
+    public ShardStore installClone(CheckpointLocation checkpoint, StoreId storeId) {
+        performWrite(DiskOperation.INSTALL_COPY, () -> {
+            checkClosed(storeId, "installClone");
+            StoreId sourceId = Objects.requireNonNull(storeIdsByCheckpointId.get(checkpoint.checkpointId()));
+            if (image.isCopy(sourceId)) {
+                image.copiedStoreIds.add(storeId);
+            }
+            host.diskObservers.forEach(observer -> observer.handleClone(host, storeId, sourceId));
+            image.damagedStoreIds.remove(storeId);
+            if (damagedStoresByCheckpointId.containsKey(checkpoint.checkpointId())) {
+                image.damagedStoreIds.add(storeId);
+            }
+            image.stores.put(storeId, new Rows(Objects.requireNonNull(checkpoints.get(checkpoint.checkpointId()))));
+        });
+        return openStore(storeId);
+    }
 
-@Override
+    @Override
     public void deleteCheckpoint(CheckpointLocation checkpoint) {
         beginBlockingCall();
         checkpoints.remove(checkpoint.checkpointId());

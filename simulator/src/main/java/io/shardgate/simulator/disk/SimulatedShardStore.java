@@ -89,7 +89,8 @@ final class SimulatedShardStore implements ShardStore {
         String checkpointId = Long.toHexString(random.nextLong());
         disk.performWrite(DiskOperation.CREATE_CHECKPOINT, () -> {
             checkOpen();
-            disk.checkpoints.put(checkpointId, new Rows(rows)); disk.storeIdsByCheckpointId.put(checkpointId, storeId);
+            disk.checkpoints.put(checkpointId, new Rows(rows));
+            disk.storeIdsByCheckpointId.put(checkpointId, storeId);
             if (isDamaged()) {
                 disk.damagedStoresByCheckpointId.put(checkpointId, this);
             }

@@ -1,13 +1,13 @@
 package io.shardgate.simulator.fault;
 
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.core.message.ControlMessage;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.MoveMessage;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.AdminHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Envelope;
@@ -25,7 +25,8 @@ public final class RandomMoves implements NetworkObserver {
     private final IntConsumer moveListener;
     private final long meanIntervalNanos;
     private final double abortProbability;
-    private final RandomSplits splits; private boolean isStopped;
+    private final RandomSplits splits;
+    private boolean isStopped;
 
     /** {@code moveListener} receives the shard ID at random steps of each move. */
     public RandomMoves(SimulatedCluster cluster, IntConsumer moveListener) {
@@ -35,11 +36,14 @@ public final class RandomMoves implements NetworkObserver {
         this.admin = cluster.getAdmin();
         this.moveListener = moveListener;
         meanIntervalNanos = random.nextLogUniform(100 * MILLISECOND, 2 * SECOND);
-        splits = new RandomSplits(cluster); abortProbability = random.nextBoolean() ? random.nextDouble(0.6) : 0;
+        splits = new RandomSplits(cluster);
+        abortProbability = random.nextBoolean() ? random.nextDouble(0.6) : 0;
     }
 
     public void startMoves() {
-        cluster.getNetwork().addObserver(this); scheduleSplit(); if (cluster.getSettings().groupCount() > 1) {
+        cluster.getNetwork().addObserver(this);
+        scheduleSplit();
+        if (cluster.getSettings().groupCount() > 1) {
             scheduleMove();
         }
     }
@@ -52,28 +56,38 @@ public final class RandomMoves implements NetworkObserver {
     public void handleSend(Envelope envelope) {
         if (envelope.message() instanceof MoveMessage message && random.nextBoolean(0.1)) {
             moveListener.accept(message.shardId());
-        } else if (envelope.message() instanceof ControlMessage.SplitRequest request && random.nextBoolean(0.3)) { moveListener.accept(request.route().shardId()); }
+        } else if (envelope.message() instanceof ControlMessage.SplitRequest request && random.nextBoolean(0.3)) {
+            moveListener.accept(request.route().shardId());
+        }
     }
 
     private void scheduleMove() {
         context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> {
             if (!isStopped) {
-                startMove(
-                        chooseShardId(),
-                        random.nextInt(cluster.getSettings().groupCount()));
+                startMove(chooseShardId(), random.nextInt(cluster.getSettings().groupCount()));
                 scheduleMove();
             }
         });
     }
 
     private void scheduleSplit() {
- context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> { if (!isStopped) { splits.startSplitAtRandom(chooseShardId()); scheduleSplit(); } }); }
+        context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> {
+            if (!isStopped) {
+                splits.startSplitAtRandom(chooseShardId());
+                scheduleSplit();
+            }
+        });
+    }
 
-private int chooseShardId() {
- int rootId = random.nextInt(cluster.getSettings().shardCount() + cluster.getSettings().pools().countAddedShards());
- return random.chooseElement(ShardIds.streamLeaves(rootId, cluster.getSplitShardIds()::contains).boxed().toList()); }
+    private int chooseShardId() {
+        int rootId = random.nextInt(cluster.getSettings().shardCount()
+                + cluster.getSettings().pools().countAddedShards());
+        return random.chooseElement(ShardIds.streamLeaves(rootId, cluster.getSplitShardIds()::contains)
+                .boxed()
+                .toList());
+    }
 
-private void startMove(int shardId, int targetGroupId) {
+    private void startMove(int shardId, int targetGroupId) {
         AdminCommand command = new AdminCommand.MoveShard(
                 shardId,
                 targetGroupId,

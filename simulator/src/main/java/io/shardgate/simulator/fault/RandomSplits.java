@@ -1,9 +1,10 @@
 package io.shardgate.simulator.fault;
 
-import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
-import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.simulator.runtime.SeededRandom;
+
 /** An operator who splits random shards, and their children again, in half of the seeds. */
 final class RandomSplits {
     private static final int MAX_SPLIT_COUNT = 6;
@@ -21,7 +22,11 @@ final class RandomSplits {
     void startSplitAtRandom(int shardId) {
         if (cluster.getSplitShardIds().size() < MAX_SPLIT_COUNT && random.nextBoolean(splitProbability)) {
             AdminCommand command = new AdminCommand.SplitShard(shardId);
-            cluster.getAdmin().sendCommand(command, Durations.SECOND, result -> cluster.getAdmin().recordResult(command, result));
+            cluster.getAdmin()
+                    .sendCommand(
+                            command,
+                            Durations.SECOND,
+                            result -> cluster.getAdmin().recordResult(command, result));
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.shardgate.simulator.fault;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskObserver;
@@ -40,7 +40,8 @@ final class StoreFaults implements DiskObserver {
     boolean damageStore(StorageHost host) {
         List<Integer> excludedShardIds = listDamagedShardIdsOfPeers(cluster, host);
         List<StoreId> storeIds = host.getImage().listStores().stream()
-                .filter(storeId -> excludedShardIds.stream().noneMatch(shardId -> ShardIds.haveCommonSlots(shardId, storeId.shardId())))
+                .filter(storeId -> excludedShardIds.stream()
+                        .noneMatch(shardId -> ShardIds.haveCommonSlots(shardId, storeId.shardId())))
                 .toList();
         if (!storeIds.isEmpty()) {
             StoreId storeId = random.chooseElement(storeIds);

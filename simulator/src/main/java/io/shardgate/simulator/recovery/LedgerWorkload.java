@@ -226,7 +226,8 @@ final class LedgerWorkload {
     }
 
     private static boolean isHeld(Write write, Map<Integer, Long> heldSequences) {
-        return heldSequences.entrySet().stream().anyMatch(held -> write.player.isInShard(held.getKey()) && write.version <= held.getValue());
+        return heldSequences.entrySet().stream()
+                .anyMatch(held -> write.player.isInShard(held.getKey()) && write.version <= held.getValue());
     }
 
     private void startOperation(Player player) {

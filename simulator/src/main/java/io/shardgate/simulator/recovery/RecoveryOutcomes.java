@@ -1,11 +1,11 @@
 package io.shardgate.simulator.recovery;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Envelope;
@@ -48,7 +48,10 @@ final class RecoveryOutcomes implements NetworkObserver, DiskObserver {
             return;
         }
         long sequence = member.getImage().getStoreSequence(storeId);
-        List<SequenceRange> lostRanges = lostRangesByShardId.entrySet().stream().filter(entry -> ShardIds.haveCommonSlots(entry.getKey(), storeId.shardId())).flatMap(entry -> entry.getValue().stream()).toList();
+        List<SequenceRange> lostRanges = lostRangesByShardId.entrySet().stream()
+                .filter(entry -> ShardIds.haveCommonSlots(entry.getKey(), storeId.shardId()))
+                .flatMap(entry -> entry.getValue().stream())
+                .toList();
         boolean differsFromHistory = lostRanges.stream()
                 .anyMatch(range -> reason.startsWith(Quarantine.DIFFERENT_CONTENT)
                         ? range.firstRefused() <= sequence && sequence <= range.last()

@@ -1,9 +1,5 @@
 package io.shardgate.simulator.recovery;
 
-import io.shardgate.storage.log.ControlEntry;
-import java.util.stream.Collectors;
-import io.shardgate.protocol.ShardIds;
-import java.util.Set;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -21,6 +17,7 @@ import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -32,6 +29,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
@@ -44,7 +42,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** A run in which groups lose two or three disks at random times and move steps, and an operator recovers them. */
 public final class RecoverySimulation {
@@ -59,7 +59,8 @@ public final class RecoverySimulation {
             Activate.class,
             ActivationNotice.class,
             MoveOutEnd.class,
-            MoveOutAbort.class, ControlEntry.Split.class);
+            MoveOutAbort.class,
+            ControlEntry.Split.class);
 
     private final SimulationContext context;
     private final SeededRandom random;
@@ -119,7 +120,11 @@ public final class RecoverySimulation {
         List<ShardStatus> shards = cluster.fetchStatus().shards();
         absentSequences
                 .keySet()
-                .removeIf(shardId -> !shards.stream().filter(shard -> ShardIds.containsShard(shardId, shard.shardId())).map(ShardStatus::groupId).collect(Collectors.toSet()).equals(Set.of(absentHosts.getFirst().getGroupId())));
+                .removeIf(shardId -> !shards.stream()
+                        .filter(shard -> ShardIds.containsShard(shardId, shard.shardId()))
+                        .map(ShardStatus::groupId)
+                        .collect(Collectors.toSet())
+                        .equals(Set.of(absentHosts.getFirst().getGroupId())));
         Map<Integer, BooleanSupplier> lossDetectorsByShardId = new HashMap<>();
         absentSequences.forEach((shardId, sequence) ->
                 lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));

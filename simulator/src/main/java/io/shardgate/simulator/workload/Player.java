@@ -33,23 +33,30 @@ public final class Player {
     final String inventoryKey;
     final String bagKey;
     final String savedGameKey;
-    private final PoolTable.Pool pool; private final int slot; private final List<Write> writes = new ArrayList<>();
+    private final PoolTable.Pool pool;
+    private final int slot;
+    private final List<Write> writes = new ArrayList<>();
     private final BitSet confirmedWrites = new BitSet();
     private final TreeMap<Integer, BitSet> observedStatesBySize = new TreeMap<>();
 
     Player(int number, PoolTable.Pool pool) {
         hashTag = (pool.index() == 0 ? "{p" : "{@" + pool.name() + ":p") + number + "}";
-        this.pool = pool; slot = Slots.computeSlot(hashTag.getBytes(StandardCharsets.US_ASCII)); shardId = pool.getRootId(slot);
+        this.pool = pool;
+        slot = Slots.computeSlot(hashTag.getBytes(StandardCharsets.US_ASCII));
+        shardId = pool.getRootId(slot);
         profileKey = hashTag + ":profile";
         inventoryKey = hashTag + ":inventory";
         bagKey = hashTag + ":bag";
         savedGameKey = hashTag + ":saved";
     }
 
-    public boolean isInShard(int otherShardId) { return ShardIds.getRootId(otherShardId) == shardId && pool.getSlots(otherShardId).containsSlot(slot); }
+    public boolean isInShard(int otherShardId) {
+        return ShardIds.getRootId(otherShardId) == shardId
+                && pool.getSlots(otherShardId).containsSlot(slot);
+    }
 
-/** Returns the root shard. */
-public int getShardId() {
+    /** Returns the root shard. */
+    public int getShardId() {
         return shardId;
     }
 

@@ -1,13 +1,11 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.protocol.ShardIds;
-import java.util.HashSet;
-import java.util.Set;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.PoolNotice;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
@@ -16,9 +14,11 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The players of a simulation: the same number in each shard. */
@@ -28,7 +28,8 @@ public final class Players {
     private final List<List<Player>> playersByShardId = new ArrayList<>();
     private final List<Player> allPlayers = new CopyOnWriteArrayList<>();
     private final int playersPerShard;
-    private final Set<Integer> loggedSplitShardIds = new HashSet<>(); private int poolCount;
+    private final Set<Integer> loggedSplitShardIds = new HashSet<>();
+    private int poolCount;
 
     public Players(SimulatedCluster cluster, int playersPerShard) {
         context = cluster.getContext();
@@ -42,7 +43,9 @@ public final class Players {
                 addPools(notice.pools());
             } else if (envelope.message() instanceof Appoint appointment) {
                 addPools(appointment.pools());
-            } else if (envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue()) { loggedSplitShardIds.add(request.route().shardId()); }
+            } else if (envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue()) {
+                loggedSplitShardIds.add(request.route().shardId());
+            }
         });
     }
 
@@ -69,7 +72,9 @@ public final class Players {
     }
 
     /** Returns the players of the root of {@code shardId}. */
-public List<Player> getShardPlayers(int shardId) { return playersByShardId.get(ShardIds.getRootId(shardId)); }
+    public List<Player> getShardPlayers(int shardId) {
+        return playersByShardId.get(ShardIds.getRootId(shardId));
+    }
 
     /** Creates a write whose request ID is a UUIDv7 if {@code canExpire} is set, and otherwise permanent. */
     public SessionWrite createWrite(Player player, Write.Kind kind, int amount, boolean canExpire) {
@@ -89,16 +94,22 @@ public List<Player> getShardPlayers(int shardId) { return playersByShardId.get(S
     }
 
     /** Returns the shard of {@code player} if every split that may be logged has committed. */
-public int findSmallestShardId(Player player) { return ShardIds.streamLeaves(player.shardId, loggedSplitShardIds::contains).filter(player::isInShard).findFirst().orElseThrow(); }
+    public int findSmallestShardId(Player player) {
+        return ShardIds.streamLeaves(player.shardId, loggedSplitShardIds::contains)
+                .filter(player::isInShard)
+                .findFirst()
+                .orElseThrow();
+    }
 
-/** Removes the players that a split, which may have committed by now, separates from {@code player}. */
-Map<Player, BitSet> retainShardOf(Player player, Map<Player, BitSet> writes) {
- int shardId = findSmallestShardId(player);
- Map<Player, BitSet> retained = new LinkedHashMap<>(writes);
- retained.keySet().removeIf(other -> !other.isInShard(shardId));
- return retained; }
+    /** Removes the players that a split, which may have committed by now, separates from {@code player}. */
+    Map<Player, BitSet> retainShardOf(Player player, Map<Player, BitSet> writes) {
+        int shardId = findSmallestShardId(player);
+        Map<Player, BitSet> retained = new LinkedHashMap<>(writes);
+        retained.keySet().removeIf(other -> !other.isInShard(shardId));
+        return retained;
+    }
 
-long getWallClockMillis() {
+    long getWallClockMillis() {
         return Host.START_WALL_CLOCK_MILLIS + context.scheduler().getNowNanos() / Durations.MILLISECOND;
     }
 }

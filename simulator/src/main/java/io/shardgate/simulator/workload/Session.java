@@ -1,7 +1,7 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
@@ -25,7 +25,8 @@ public final class Session {
     private final Map<Player, BitSet> requiredWrites = new LinkedHashMap<>();
 
     private String token = SessionToken.NEW;
-    private boolean isMultiplexed; private boolean isReleasedClient;
+    private boolean isMultiplexed;
+    private boolean isReleasedClient;
 
     public Session(Players players) {
         this.players = players;
@@ -41,9 +42,11 @@ public final class Session {
     }
 
     /** Makes CALL keep one entry for all descendants of a root shard. */
-void setReleasedClient(boolean isReleasedClient) { this.isReleasedClient = isReleasedClient; }
+    void setReleasedClient(boolean isReleasedClient) {
+        this.isReleasedClient = isReleasedClient;
+    }
 
-public Session createCopy() {
+    public Session createCopy() {
         Session copy = new Session(players);
         copy.token = token;
         copy.addRequiredWrites(requiredWrites);
@@ -55,18 +58,17 @@ public Session createCopy() {
             RouterHost router, Player player, boolean readsAllKeys, boolean isFresh, Consumer<Reply> callback) {
         boolean mustBeFresh = isFresh || !requiredWrites.containsKey(player);
         Map<Player, BitSet> earlierWrites = mustBeFresh ? players.copyConfirmedWrites(player.shardId) : Map.of();
-        sendCommand(
-                router, new Request(player, isFresh, "", Commands.createRead(player, readsAllKeys)), reply -> {
-                    if (reply.isError()) {
-                        Commands.checkError(reply);
-                    } else {
-                        addRequiredWrites(players.retainShardOf(player, earlierWrites));
-                        BitSet required = getRequiredWrites(player);
-                        required.or(Commands.checkRead(
-                                player, readsAllKeys, reply, required, mustBeFresh ? "FreshRead" : "TokenRead"));
-                    }
-                    callback.accept(reply);
-                });
+        sendCommand(router, new Request(player, isFresh, "", Commands.createRead(player, readsAllKeys)), reply -> {
+            if (reply.isError()) {
+                Commands.checkError(reply);
+            } else {
+                addRequiredWrites(players.retainShardOf(player, earlierWrites));
+                BitSet required = getRequiredWrites(player);
+                required.or(Commands.checkRead(
+                        player, readsAllKeys, reply, required, mustBeFresh ? "FreshRead" : "TokenRead"));
+            }
+            callback.accept(reply);
+        });
     }
 
     /** Sends one attempt of a write, checks the reply, and passes it to {@code callback}. */
@@ -162,8 +164,9 @@ public Session createCopy() {
     private void sendCall(RouterHost router, Request request, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
         String sequence = Long.toString(entries.findMaxSequence(request.player::isInShard));
-// The client of release 0.2.0 cannot import the entry of a child.
-boolean isFolding = isReleasedClient && entries.findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) == SessionToken.NO_SEQUENCE;
+        // The client of release 0.2.0 cannot import the entry of a child.
+        boolean isFolding = isReleasedClient
+                && entries.findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) == SessionToken.NO_SEQUENCE;
         List<String> arguments =
                 new ArrayList<>(List.of("CALL", "1", sequence, request.isFresh ? "1" : "0", request.requestId));
         arguments.addAll(request.command);
@@ -177,7 +180,8 @@ boolean isFolding = isReleasedClient && entries.findMaxSequence(shardId -> !Shar
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     token = entries.raiseEntry(
-                                    connection.findAnnouncedShardId().orElse(request.player.shardId), Long.parseLong(reply.getElement(1).getText()))
+                                    connection.findAnnouncedShardId().orElse(request.player.shardId),
+                                    Long.parseLong(reply.getElement(1).getText()))
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));

@@ -102,7 +102,10 @@ public final class StaleRouter extends ClientHost implements NetworkObserver {
             return;
         }
         Route route = routes.get(routes.size() - (int) random.nextLogUniform(1, routes.size()));
-        Player player = random.chooseElement(players.getShardPlayers(route.shardId)); if (!player.isInShard(route.shardId)) { return; }
+        Player player = random.chooseElement(players.getShardPlayers(route.shardId));
+        if (!player.isInShard(route.shardId)) {
+            return;
+        }
         if (random.nextBoolean(0.2)) {
             String requestId = "stale-" + requestCount;
             sendRequest(
@@ -114,7 +117,8 @@ public final class StaleRouter extends ClientHost implements NetworkObserver {
                 : random.nextInt(cluster.getSettings().groupCount());
         for (StorageHost host : cluster.getGroupHosts(groupId)) {
             boolean isFresh = random.nextBoolean();
-            long tokenSequence = isFresh ? DataMessage.NO_SEQUENCE : shardChecker.getMaxShownSequence(player::isInShard);
+            long tokenSequence =
+                    isFresh ? DataMessage.NO_SEQUENCE : shardChecker.getMaxShownSequence(player::isInShard);
             sendRequest(host, route, tokenSequence, "", "HGETALL", player.profileKey);
             readsByCallId.put(
                     requestCount, new Read(player, player.copyConfirmedWrites(), isFresh ? "FreshRead" : "TokenRead"));

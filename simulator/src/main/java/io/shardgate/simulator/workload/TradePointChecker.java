@@ -1,6 +1,5 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.protocol.ShardIds;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.backup.ChainReader;
@@ -15,6 +14,7 @@ import io.shardgate.commands.transaction.Intent;
 import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
@@ -63,8 +63,12 @@ record TradePointChecker(SimulatedCluster cluster, Players players, TradeLedger 
                     }
                     Map<Player, RecordReader> rowsByTrader = new LinkedHashMap<>();
                     players.getAllPlayers()
-                            .forEach(trader ->
-                                    rowsByTrader.compute(trader, (_, _) -> rowsByShardId.get(rowsByShardId.keySet().stream().filter(trader::isInShard).findFirst().orElse(ShardIds.NO_SHARD))));
+                            .forEach(trader -> rowsByTrader.compute(
+                                    trader,
+                                    (_, _) -> rowsByShardId.get(rowsByShardId.keySet().stream()
+                                            .filter(trader::isInShard)
+                                            .findFirst()
+                                            .orElse(ShardIds.NO_SHARD))));
                     checkWallets(rowsByTrader);
                 }
             }

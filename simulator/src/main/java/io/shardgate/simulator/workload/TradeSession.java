@@ -1,10 +1,10 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.protocol.ShardIds;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
@@ -62,6 +62,9 @@ final class TradeSession {
                 }));
     }
 
-/** {@link #sendCall} uses only the entries of root shards. */
-private boolean hasChildEntry() { return SessionToken.parseToken(token.getBytes(US_ASCII)).findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) != SessionToken.NO_SEQUENCE; }
+    /** {@link #sendCall} uses only the entries of root shards. */
+    private boolean hasChildEntry() {
+        return SessionToken.parseToken(token.getBytes(US_ASCII)).findMaxSequence(shardId -> !ShardIds.isRoot(shardId))
+                != SessionToken.NO_SEQUENCE;
+    }
 }

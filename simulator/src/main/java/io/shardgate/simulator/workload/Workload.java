@@ -139,7 +139,8 @@ public final class Workload {
     }
 
     private void startSessionOperation(Session session, Player player) {
-        session.setMultiplexed(random.nextBoolean(0.3)); session.setReleasedClient(!cluster.getSplitShardIds().isEmpty() && random.nextBoolean());
+        session.setMultiplexed(random.nextBoolean(0.3));
+        session.setReleasedClient(!cluster.getSplitShardIds().isEmpty() && random.nextBoolean());
         if (!idleSessions.isEmpty() && random.nextBoolean(0.05)) {
             Session other = random.chooseElement(idleSessions);
             session.sendMerge(chooseRouter(), other, reply -> endSessionOperation(session, player, "merge", reply));

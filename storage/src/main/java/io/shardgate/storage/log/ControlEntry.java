@@ -1,9 +1,9 @@
 package io.shardgate.storage.log;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.ControlMessage.ShardLoss;
@@ -146,10 +146,10 @@ public sealed interface ControlEntry {
     record DisputeDecision(@Tag(1) int shardId, @Tag(2) ShardDispute.Decision decision) implements ControlEntry {}
 
     /** Replaces the shard of {@code route} by its children. No write of that shard follows it. */
-@Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
-record Split(@Tag(1) ShardRoute route) implements ControlEntry {}
+    @Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
+    record Split(@Tag(1) ShardRoute route) implements ControlEntry {}
 
-/** A step of one shard's move. */
+    /** A step of one shard's move. */
     sealed interface MoveEntry extends ControlEntry {
         int shardId();
     }

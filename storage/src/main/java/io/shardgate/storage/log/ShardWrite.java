@@ -1,12 +1,12 @@
 package io.shardgate.storage.log;
 
-import io.shardgate.protocol.ShardIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Varints;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.ShardIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,9 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
     }
 
     /** The history of a shard includes the writes of its ancestors. */
-public static boolean isWriteOf(int shardId, byte[] payload) { return isWrite(payload) && ShardIds.containsShard(readShardId(payload), shardId); }
+    public static boolean isWriteOf(int shardId, byte[] payload) {
+        return isWrite(payload) && ShardIds.containsShard(readShardId(payload), shardId);
+    }
 
     public static ShardWrite decodePayload(byte[] payload) {
         ByteBuf input = Unpooled.wrappedBuffer(payload).skipBytes(HEADER_BYTES);

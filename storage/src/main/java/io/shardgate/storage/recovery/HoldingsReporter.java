@@ -1,6 +1,5 @@
 package io.shardgate.storage.recovery;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
@@ -9,6 +8,7 @@ import io.shardgate.core.message.RecoveryMessage.ShardView;
 import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.LogPosition;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.shard.ShardReplica;
@@ -197,10 +197,20 @@ final class HoldingsReporter {
     private StoreView describeStore(LogProjection projection, ShardReplica replica) {
         StoreId storeId = replica.getStoreId();
         // A clone may lack writes of its parent, whose own store stands for the child until the split takes effect.
-boolean isClone = storeId.isClone() && data.state().findShardOf(storeId) == null && data.state().getCommitIndex() > 0;
-if (data.state().getChildStores().isCopyOfParent(replica)) {
-return new StoreView(ShardIds.getParentId(storeId.shardId()), StoreView.RELATED_STORE_MOVE_ID, replica.getCommittedSequence(), replica.getCommittedSequence(), false, 0); }
-long loggedSequence = isClone ? -1 : projection.getLoggedSequence(storeId); LogProjection.MovedStore moved = isClone ? null : projection.findMovedStore(storeId);
+        boolean isClone = storeId.isClone()
+                && data.state().findShardOf(storeId) == null
+                && data.state().getCommitIndex() > 0;
+        if (data.state().getChildStores().isCopyOfParent(replica)) {
+            return new StoreView(
+                    ShardIds.getParentId(storeId.shardId()),
+                    StoreView.RELATED_STORE_MOVE_ID,
+                    replica.getCommittedSequence(),
+                    replica.getCommittedSequence(),
+                    false,
+                    0);
+        }
+        long loggedSequence = isClone ? -1 : projection.getLoggedSequence(storeId);
+        LogProjection.MovedStore moved = isClone ? null : projection.findMovedStore(storeId);
         return new StoreView(
                 storeId.shardId(),
                 storeId.moveId(),

@@ -1,7 +1,5 @@
 package io.shardgate.storage.repair;
 
-import io.shardgate.protocol.ShardIds;
-import java.util.Comparator;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.disk.StoreId;
@@ -9,10 +7,12 @@ import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.CheckpointExport;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -100,15 +100,23 @@ final class StoreExports {
     }
 
     /** A forced recovery may continue a child from the store of an ancestor, and a parent from its clone. */
-private @Nullable ShardReplica findSource(StoreRequest request) {
- ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
- if (request.recoveryTerm() != StoreRequest.ANY_HISTORY || (replica != null && replica.getCommittedSequence() >= request.minSequence())) { return replica; }
- int parentId = ShardIds.getParentId(request.shardId());
- return data.replicas().listReplicas().stream().filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId) || (data.state().getChildStores().isCopyOfParent(other) && ShardIds.containsShard(ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
-   .max(Comparator.comparingLong(ShardReplica::getCommittedSequence)).orElse(null);
-}
+    private @Nullable ShardReplica findSource(StoreRequest request) {
+        ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
+        if (request.recoveryTerm() != StoreRequest.ANY_HISTORY
+                || (replica != null && replica.getCommittedSequence() >= request.minSequence())) {
+            return replica;
+        }
+        int parentId = ShardIds.getParentId(request.shardId());
+        return data.replicas().listReplicas().stream()
+                .filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)
+                        || (data.state().getChildStores().isCopyOfParent(other)
+                                && ShardIds.containsShard(
+                                        ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
+                .max(Comparator.comparingLong(ShardReplica::getCommittedSequence))
+                .orElse(null);
+    }
 
-/** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
+    /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
     private boolean hasRequestedHistory(StoreRequest request) {
         if (request.recoveryTerm() == StoreRequest.ANY_HISTORY) {
             return true;

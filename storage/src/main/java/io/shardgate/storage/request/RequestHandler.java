@@ -1,7 +1,5 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
@@ -15,6 +13,8 @@ import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.log.ShardWrite;
@@ -188,7 +188,8 @@ public final class RequestHandler {
         ReadFloor floor = ping.floor();
         if (floor != null && floor.clusterId() == data.member().getClusterId()) {
             // This member may have yet to apply the split.
-ShardIds.streamPath(floor.shardId()).forEach(shardId -> announcedFloorsByShardId.merge(shardId, floor.sequence(), Math::max));
+            ShardIds.streamPath(floor.shardId())
+                    .forEach(shardId -> announcedFloorsByShardId.merge(shardId, floor.sequence(), Math::max));
         }
         if (ping.abandonedCallId() != 0) {
             plainWrites.recordAbandonment(sender, ping.abandonedCallId());
@@ -314,7 +315,8 @@ ShardIds.streamPath(floor.shardId()).forEach(shardId -> announcedFloorsByShardId
                             shard,
                             () -> serving == current
                                     && shard.getPhase() == ShardPhase.OWNED
-                                    && !shard.isSplitAppended() && shard.hasTwoCopies()
+                                    && !shard.isSplitAppended()
+                                    && shard.hasTwoCopies()
                                     && !isHoldingWrites()
                                     && context.space().getGroupLevel() != SpaceLevel.FULL
                                     && !current.primary().isLogFull());
@@ -390,7 +392,8 @@ ShardIds.streamPath(floor.shardId()).forEach(shardId -> announcedFloorsByShardId
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
         } else if (shard.isSequenceLost(request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (FoldedSequences.getRequiredSequence(request.tokenSequence()) > (shard.getRestartSequence() == 0 ? shard.getReplica().getAppendedSequence() : shard.getSequence())) {
+        } else if (FoldedSequences.getRequiredSequence(request.tokenSequence())
+                > (shard.getRestartSequence() == 0 ? shard.getReplica().getAppendedSequence() : shard.getSequence())) {
             // A restart skip refuses tokens only once it has committed.
             confirmations.addCall(call);
         } else if (context.space().getLevel() == SpaceLevel.FULL

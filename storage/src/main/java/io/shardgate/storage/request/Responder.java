@@ -1,7 +1,5 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -10,6 +8,8 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -87,7 +87,8 @@ final class Responder {
         if (reason == RefusalReason.STALE_ROUTE && call.isWrite()) {
             staleEpochCounter.accept(1);
         }
-        ShardState shard = findShardOrAncestor(call.request.shardId()); Role role = roles.getRole();
+        ShardState shard = findShardOrAncestor(call.request.shardId());
+        Role role = roles.getRole();
         ShardRoute shardRoute = null;
         GroupRoute groupRoute = null;
         if (call.request.clusterId() == data.member().getClusterId() && needsRoutes(call, reason, shard)) {
@@ -95,7 +96,11 @@ final class Responder {
             // A route older than the router's would only displace this group's roles.
             if (shard != null && shard.getRoute().generation() >= call.request.generation()) {
                 shardRoute = shard.getRoute();
-                groupRoute = shard.getPhase().isOwner() || (shardRoute.isSplit() && shardRoute.groupId() == data.member().getGroupId()) ? groupRoute : shard.getOwner();
+                groupRoute = shard.getPhase().isOwner()
+                                || (shardRoute.isSplit()
+                                        && shardRoute.groupId() == data.member().getGroupId())
+                        ? groupRoute
+                        : shard.getOwner();
             }
         }
         call.router.sendMessage(
@@ -119,7 +124,8 @@ final class Responder {
     }
 
     private static boolean isTokenValid(ShardState shard, long tokenSequence) {
-        return FoldedSequences.getRequiredSequence(tokenSequence) <= shard.getSequence() && !shard.isSequenceLost(tokenSequence);
+        return FoldedSequences.getRequiredSequence(tokenSequence) <= shard.getSequence()
+                && !shard.isSequenceLost(tokenSequence);
     }
 
     private void releaseCall(StorageRequest call) {
@@ -145,8 +151,9 @@ final class Responder {
                 roles.findServingPrimary() == null ? 0 : data.state().getCommitIndex());
     }
 
-/** A forced recovery may have undone the split that a router has seen. */
-private @Nullable ShardState findShardOrAncestor(int shardId) {
- ShardState shard = data.state().findShard(shardId);
- return shard != null || ShardIds.isRoot(shardId) ? shard : findShardOrAncestor(ShardIds.getParentId(shardId)); }
+    /** A forced recovery may have undone the split that a router has seen. */
+    private @Nullable ShardState findShardOrAncestor(int shardId) {
+        ShardState shard = data.state().findShard(shardId);
+        return shard != null || ShardIds.isRoot(shardId) ? shard : findShardOrAncestor(ShardIds.getParentId(shardId));
+    }
 }

@@ -1,12 +1,12 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.protocol.FoldedSequences;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.WriteRequest;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.protocol.FoldedSequences;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +133,9 @@ public final class StorageRequest {
     }
 
     boolean isFresh() {
-        return request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE || FoldedSequences.isFolded(request.tokenSequence());
+        return request.isFresh()
+                || request.tokenSequence() == DataMessage.NO_SEQUENCE
+                || FoldedSequences.isFolded(request.tokenSequence());
     }
 
     /** Returns for how long the request has waited, starting the measurement on the first call. */

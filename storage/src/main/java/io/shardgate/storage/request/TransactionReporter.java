@@ -95,7 +95,9 @@ final class TransactionReporter {
         long nowNanos = context.getNanoTime();
         return !hasRows(shard)
                 ? Stream.empty()
-                : shard.getReplica().getTransactions().listRows().stream().filter(row -> !TransactionRows.isForeign(row.key(), data.getSlots(shard.getShardId()))).map(row -> TransactionRows.describeIfOverdue(
+                : shard.getReplica().getTransactions().listRows().stream()
+                        .filter(row -> !TransactionRows.isForeign(row.key(), data.getSlots(shard.getShardId())))
+                        .map(row -> TransactionRows.describeIfOverdue(
                                 shard.getShardId(),
                                 row.key(),
                                 row.value(),

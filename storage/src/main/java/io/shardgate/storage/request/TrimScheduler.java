@@ -1,14 +1,15 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.commands.ShardTrim;
-import io.shardgate.storage.state.MemberData;
-import io.shardgate.storage.shard.StoreView;
-import java.util.function.BooleanSupplier;
-import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.protocol.SlotRange;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.storage.replication.RestartSkips;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.StoreView;
+import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
+import java.util.function.BooleanSupplier;
+
 /** Logs the steps of {@link ShardTrim} in one primary's term, for one shard at a time and only while that shard is writable. */
 final class TrimScheduler {
     private static final long STEP_INTERVAL_NANOS = 10 * NodeContext.MILLISECOND;
@@ -30,12 +31,16 @@ final class TrimScheduler {
     }
 
     void startTrim(ShardState shard, BooleanSupplier isWritable) {
-        if (!isRunning && shard.isTrimPending()) { runStep(shard, isWritable); }
+        if (!isRunning && shard.isTrimPending()) {
+            runStep(shard, isWritable);
+        }
     }
 
     private void runStep(ShardState shard, BooleanSupplier isWritable) {
         isRunning = isWritable.getAsBoolean() && !data.replicas().isTailAbove(0.5);
-        if (!isRunning) { return; }
+        if (!isRunning) {
+            return;
+        }
         int shardId = shard.getShardId();
         SlotRange slots = data.getSlots(shardId);
         int maxRowCount = Math.max(2, context.settings().getChunkBytes() / ENTRY_BYTES_PER_ROW);
@@ -45,7 +50,10 @@ final class TrimScheduler {
                 shard.markTrimmed();
                 isRunning = false;
             } else {
-                if (changes.isPresent() && isWritable.getAsBoolean() && !locks.isShardLocked(shardId)) { RestartSkips.appendSkipIfDue(appender.primary(), shard); appender.logChanges(shard, changes.get()); }
+                if (changes.isPresent() && isWritable.getAsBoolean() && !locks.isShardLocked(shardId)) {
+                    RestartSkips.appendSkipIfDue(appender.primary(), shard);
+                    appender.logChanges(shard, changes.get());
+                }
                 context.environment().scheduleTask(STEP_INTERVAL_NANOS, () -> runStep(shard, isWritable));
             }
             view.closeView();

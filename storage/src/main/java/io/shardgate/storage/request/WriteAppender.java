@@ -11,7 +11,10 @@ import java.util.List;
 
 /** Appends the shard writes that a primary creates to its log and to their replicas. */
 record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space) {
-    void logChanges(ShardState shard, List<RowChange> changes) { if (shard.isSplitAppended()) { throw new IllegalStateException("a write of shardId=" + shard.getShardId() + " would follow its Split"); }
+    void logChanges(ShardState shard, List<RowChange> changes) {
+        if (shard.isSplitAppended()) {
+            throw new IllegalStateException("a write of shardId=" + shard.getShardId() + " would follow its Split");
+        }
         ShardReplica replica = shard.getReplica();
         ShardWrite write = new ShardWrite(shard.getShardId(), replica.getAppendedSequence() + 1, changes);
         logWrite(replica, write, write.encodePayload());

@@ -37,7 +37,8 @@ final class WriteExecutor {
     /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
     private final Set<WriteOperation> chunkOwners = new LinkedHashSet<>();
 
-    private final ShardMaintenance maintenance; private final TrimScheduler trims;
+    private final ShardMaintenance maintenance;
+    private final TrimScheduler trims;
 
     WriteExecutor(WriteContext context, MemberData data, Primary primary, PendingReplies pendingReplies) {
         this.context = context;
@@ -47,7 +48,8 @@ final class WriteExecutor {
         expiryClock = new ExpiryClock(primary.getGroupClock(), data.state());
         clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
         sweeper = new ExpirySweeper(context, data, appender, expiryClock);
-        trims = new TrimScheduler(context, data, appender); maintenance = new ShardMaintenance(context, data.replicas(), appender);
+        trims = new TrimScheduler(context, data, appender);
+        maintenance = new ShardMaintenance(context, data.replicas(), appender);
     }
 
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
@@ -121,7 +123,8 @@ final class WriteExecutor {
                 .toList();
         maintenance.logCleanup(
                 shard, isWritable, reader -> context.engine().discardUnreferencedChunks(reader, usedSequences));
-        maintenance.startConversion(shard, isWritable); trims.startTrim(shard, isWritable);
+        maintenance.startConversion(shard, isWritable);
+        trims.startTrim(shard, isWritable);
         sweeper.startSweep(shard, isWritable);
     }
 

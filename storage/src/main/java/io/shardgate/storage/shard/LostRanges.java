@@ -1,8 +1,8 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.LostHistory;
+import io.shardgate.protocol.FoldedSequences;
 import java.util.List;
 
 /** The sequences that the forced recoveries and restarts of a shard have skipped, oldest first. */
@@ -14,9 +14,11 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
     /** Returns whether a token with {@code sequence} may stand for a write that is lost.  */
     public static boolean isSequenceLost(List<SequenceRange> ranges, long sequence) {
         if (FoldedSequences.isFolded(sequence)) {
- return ranges.stream().anyMatch(range -> !range.isRestart() && FoldedSequences.precedesRecovery(sequence, range.last(), range.recoveryTimeMillis()));
-}
-for (int i = ranges.size() - 1;
+            return ranges.stream()
+                    .anyMatch(range -> !range.isRestart()
+                            && FoldedSequences.precedesRecovery(sequence, range.last(), range.recoveryTimeMillis()));
+        }
+        for (int i = ranges.size() - 1;
                 i >= 0 && sequence > 0 && sequence <= ranges.get(i).last();
                 i--) {
             if (ranges.get(i).firstRefused() <= sequence) {

@@ -1,6 +1,5 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.protocol.SlotRange;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -8,6 +7,7 @@ import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.cache.CpuCachePrefetcher;
 import io.shardgate.storage.cache.HeadFilter;
 import io.shardgate.storage.cache.RecordCache;
@@ -47,7 +47,8 @@ final class ReplicaCache {
     private int countedTagPrefix;
 
     private long lastPageDiscardSequence;
-    private boolean mayHaveFormat1Rows; private @Nullable SlotRange cachedSlots;
+    private boolean mayHaveFormat1Rows;
+    private @Nullable SlotRange cachedSlots;
 
     ReplicaCache(
             RecordCache cache,
@@ -66,11 +67,15 @@ final class ReplicaCache {
     }
 
     /** Keeps the rows of other slots out of the cache. Requires that no row is cached yet. */
-void limitSlots(SlotRange slots) { cachedSlots = slots; }
+    void limitSlots(SlotRange slots) {
+        cachedSlots = slots;
+    }
 
-private boolean isForeign(byte[] key) { return cachedSlots != null && RowTables.hasTagPrefix(key) && !cachedSlots.containsSlot(RowTables.getSlot(key)); }
+    private boolean isForeign(byte[] key) {
+        return cachedSlots != null && RowTables.hasTagPrefix(key) && !cachedSlots.containsSlot(RowTables.getSlot(key));
+    }
 
-int getReplicaId() {
+    int getReplicaId() {
         return replicaId;
     }
 
@@ -165,8 +170,10 @@ int getReplicaId() {
     RowChange applyChange(TailChange next) {
         RowChange change = next.change;
         byte[] key = next.key;
-        if (isForeign(key)) { return HeadFilter.isFilterKey(key) ? null : change; }
-if (RowTables.hasFields(key)) {
+        if (isForeign(key)) {
+            return HeadFilter.isFilterKey(key) ? null : change;
+        }
+        if (RowTables.hasFields(key)) {
             recordWrite(next.sequence, RowTables.getTagPrefix(key));
         }
         if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
@@ -210,7 +217,9 @@ if (RowTables.hasFields(key)) {
 
     /** Caches a row that a worker has read from the store, unless the cache has it. Returns the size of what it has copied. */
     int installRow(RowKey key, LoadedRows loadedRows, TailIndex tail) {
-        if (RowTables.isRequestRecord(key.bytes()) || isForeign(key.bytes()) || cache.hasRow(replicaId, key.bytes(), key.hash())) {
+        if (RowTables.isRequestRecord(key.bytes())
+                || isForeign(key.bytes())
+                || cache.hasRow(replicaId, key.bytes(), key.hash())) {
             return 0;
         }
         List<TailChange> changes = tail.listAppliedChanges(key, loadedRows.getSequence());
@@ -267,7 +276,11 @@ if (RowTables.hasFields(key)) {
 
     /** Nothing reads the range again, but an active player's hash tag would keep its records cached, so most are removed. */
     private void applyDiscard(TailChange discard) {
-        if (RowTables.hasFields(discard.key)) { lastPageDiscardSequence = discard.sequence; dueRewriteKeys.clear(); } if (discard.key[0] == RowTables.PAGES) {
+        if (RowTables.hasFields(discard.key)) {
+            lastPageDiscardSequence = discard.sequence;
+            dueRewriteKeys.clear();
+        }
+        if (discard.key[0] == RowTables.PAGES) {
             removePages(discard.key, 1);
         } else if (discard.key[0] == RowTables.CHUNKS) {
             int chunkIndex = 0;

@@ -1,6 +1,5 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.protocol.SlotRange;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointCopy;
@@ -10,6 +9,7 @@ import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -253,17 +253,19 @@ public final class ReplicaSet {
     }
 
     /** Like {@link #installCopy}, for a checkpoint of the local store {@code sourceId}. The replica caches only rows of {@code slots}. */
-public void installClone(StoreId storeId, SlotRange slots, StoreId sourceId, CheckpointLocation checkpoint, Runnable callback) {
-  closeReplica(storeId, () -> {
-    lineage.recordClone(storeId, sourceId);
-    openReplica(storeId, () -> context.disk().installClone(checkpoint, storeId), () -> {
-      Optional.ofNullable(replicas.get(storeId)).ifPresent(replica -> replica.getRows().cache().limitSlots(slots));
-      callback.run();
-    });
-  });
-}
+    public void installClone(
+            StoreId storeId, SlotRange slots, StoreId sourceId, CheckpointLocation checkpoint, Runnable callback) {
+        closeReplica(storeId, () -> {
+            lineage.recordClone(storeId, sourceId);
+            openReplica(storeId, () -> context.disk().installClone(checkpoint, storeId), () -> {
+                Optional.ofNullable(replicas.get(storeId))
+                        .ifPresent(replica -> replica.getRows().cache().limitSlots(slots));
+                callback.run();
+            });
+        });
+    }
 
-public void deleteReplica(StoreId storeId) {
+    public void deleteReplica(StoreId storeId) {
         deleteReplica(storeId, () -> {});
     }
 

@@ -139,12 +139,16 @@ public final class StoreLineage {
     }
 
     /** A clone is as unconfirmed as its source. */
-void recordClone(StoreId storeId, StoreId sourceId) {
-  UnconfirmedStore source = storesById.get(sourceId);
-  if (source == null) { forgetStore(storeId); } else { putCopy(storeId, source.checkpointId(), 0); }
-}
+    void recordClone(StoreId storeId, StoreId sourceId) {
+        UnconfirmedStore source = storesById.get(sourceId);
+        if (source == null) {
+            forgetStore(storeId);
+        } else {
+            putCopy(storeId, source.checkpointId(), 0);
+        }
+    }
 
-/** Runs at the start. A store whose {@code sequence} is below that of its recorded copy was not replaced before the crash. */
+    /** Runs at the start. A store whose {@code sequence} is below that of its recorded copy was not replaced before the crash. */
     void forgetUninstalledCopy(StoreId storeId, long sequence) {
         UnconfirmedStore store = storesById.get(storeId);
         if (store != null && sequence < store.minSequence()) {

@@ -1,18 +1,19 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.storage.shard.ShardReplica;
-import io.shardgate.storage.log.ReplicatedLog;
-import java.util.List;
-import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.ShardIds;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
+import io.shardgate.storage.shard.ShardReplica;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import io.shardgate.core.runtime.CoalescedTask;
 import org.jspecify.annotations.Nullable;
-import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.core.disk.StoreId;
+
 /**
  * Provides the stores of children. Invariant: when an entry creates a child, a member with an intact store of its parent has the
  * child's store at the parent's last sequence. On any other member the child is damaged until its store has that sequence.
@@ -52,24 +53,38 @@ public final class ChildStores {
     }
 
     /** Returns whether {@code replica} is a clone whose split has not taken effect, so that it has only its parent's writes. */
-public boolean isCopyOfParent(ShardReplica replica) {
- ShardState parent = replica.getStoreId().isClone() ? state.findShard(ShardIds.getParentId(replica.getStoreId().shardId())) : null;
- return parent != null && parent.getPhase().hasStore() && replica.getCommittedSequence() <= parent.getSequence() && !parent.isSequenceSkipped(replica.getCommittedSequence()); }
+    public boolean isCopyOfParent(ShardReplica replica) {
+        ShardState parent = replica.getStoreId().isClone()
+                ? state.findShard(ShardIds.getParentId(replica.getStoreId().shardId()))
+                : null;
+        return parent != null
+                && parent.getPhase().hasStore()
+                && replica.getCommittedSequence() <= parent.getSequence()
+                && !parent.isSequenceSkipped(replica.getCommittedSequence());
+    }
 
-/** Returns the first log index that must stay, also for a restart. */
-    public long getRetainedIndex() { return cloning == null ? Long.MAX_VALUE : cloning.getRetainedIndex(); }
+    /** Returns the first log index that must stay, also for a restart. */
+    public long getRetainedIndex() {
+        return cloning == null ? Long.MAX_VALUE : cloning.getRetainedIndex();
+    }
 
     /** A failed cloning ends only here, so that it is repeated at most once in a tick. */
     public void handleTick() {
         boolean isAbandoned = !isEntryWaiting() && context.getNanoTime() - requestedNanos > PREPARATION_TIMEOUT_NANOS;
-        if (cloning != null && (isAbandoned || !cloning.isCurrent())) { endCloning(); }
+        if (cloning != null && (isAbandoned || !cloning.isCurrent())) {
+            endCloning();
+        }
         runStep();
     }
 
-    boolean isCloning(StoreId storeId) { return cloning != null && cloning.hasStore(storeId); }
+    boolean isCloning(StoreId storeId) {
+        return cloning != null && cloning.hasStore(storeId);
+    }
 
     void advanceCloning() {
-        if (cloning != null && cloning.isCurrent()) { cloning.advanceCloning(); }
+        if (cloning != null && cloning.isCurrent()) {
+            cloning.advanceCloning();
+        }
     }
 
     /** Returns whether {@code control} may take effect now. Otherwise the commit resumes later. */
@@ -77,12 +92,17 @@ public boolean isCopyOfParent(ShardReplica replica) {
         boolean isProvided = switch (control) {
             case ControlEntry.Split(ShardRoute route) -> {
                 ShardState parent = state.findShard(route.shardId());
-                yield parent == null || !parent.canSplit(route) || provideStoresAt(listChildStoreIds(route.shardId()), parent.getSequence());
+                yield parent == null
+                        || !parent.canSplit(route)
+                        || provideStoresAt(listChildStoreIds(route.shardId()), parent.getSequence());
             }
             // The kept log may lack a split that stands.
-            case ControlEntry.RecoveryBegin entry -> entry.keptShards().stream()
-                .filter(kept -> !ShardIds.isRoot(kept.shardId()) && kept.storeMoveId() == 0)
-                .allMatch(kept -> provideStoresAt(List.of(new StoreId(kept.shardId(), 0)), kept.lostRange().first() - 1));
+            case ControlEntry.RecoveryBegin entry ->
+                entry.keptShards().stream()
+                        .filter(kept -> !ShardIds.isRoot(kept.shardId()) && kept.storeMoveId() == 0)
+                        .allMatch(kept -> provideStoresAt(
+                                List.of(new StoreId(kept.shardId(), 0)),
+                                kept.lostRange().first() - 1));
             default -> true;
         };
         waitingIndex = isProvided ? -1 : state.getCommitIndex();
@@ -91,12 +111,20 @@ public boolean isCopyOfParent(ShardReplica replica) {
 
     private boolean provideStoresAt(List<StoreId> storeIds, long sequence) {
         advanceCloning();
-        List<StoreId> missingIds = storeIds.stream().filter(storeId -> state.findShardOf(storeId) == null && !replicas.hasReplica(storeId, sequence)).toList();
-        if (missingIds.isEmpty()) { return true; }
-        Optional<ShardState> source = ShardIds.streamPath(missingIds.getFirst().shardId()).skip(1).boxed()
-            .flatMap(ancestorId -> Stream.ofNullable(state.findShard(ancestorId)))
-            .filter(ancestor -> ancestor.getPhase().hasStore() && !ancestor.isDamaged() && ancestor.getReplica().getCommittedSequence() == sequence)
-            .findFirst();
+        List<StoreId> missingIds = storeIds.stream()
+                .filter(storeId -> state.findShardOf(storeId) == null && !replicas.hasReplica(storeId, sequence))
+                .toList();
+        if (missingIds.isEmpty()) {
+            return true;
+        }
+        Optional<ShardState> source = ShardIds.streamPath(missingIds.getFirst().shardId())
+                .skip(1)
+                .boxed()
+                .flatMap(ancestorId -> Stream.ofNullable(state.findShard(ancestorId)))
+                .filter(ancestor -> ancestor.getPhase().hasStore()
+                        && !ancestor.isDamaged()
+                        && ancestor.getReplica().getCommittedSequence() == sequence)
+                .findFirst();
         if (source.isPresent()) {
             startCloning(source.get(), missingIds);
             return false;
@@ -122,12 +150,18 @@ public boolean isCopyOfParent(ShardReplica replica) {
 
     private void runStep() {
         advanceCloning();
-        if (isEntryWaiting()) { state.resumeCommit(); }
+        if (isEntryWaiting()) {
+            state.resumeCommit();
+        }
     }
 
-    private boolean isEntryWaiting() { return waitingIndex == state.getCommitIndex(); }
+    private boolean isEntryWaiting() {
+        return waitingIndex == state.getCommitIndex();
+    }
 
     private static List<StoreId> listChildStoreIds(int parentId) {
-        return ShardIds.listChildIds(parentId).stream().map(childId -> new StoreId(childId, 0)).toList();
+        return ShardIds.listChildIds(parentId).stream()
+                .map(childId -> new StoreId(childId, 0))
+                .toList();
     }
 }

@@ -1,9 +1,5 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.protocol.command.PoolTable;
-import io.shardgate.protocol.ClusterIds;
-import io.shardgate.protocol.SlotRange;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.IntObjectHashMap;
@@ -15,7 +11,10 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.RecoveryPoint;
+import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.FormatLevelRaise;
@@ -28,6 +27,7 @@ import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.LogCursor;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
@@ -59,7 +59,8 @@ public final class GroupState {
     private final LocalMember member;
     private final Listener listener;
     private final int maxFormatLevel;
-    private final LogCursor cursor; private final ChildStores childStores;
+    private final LogCursor cursor;
+    private final ChildStores childStores;
     private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
     private final List<ShardState> knownShards = new ArrayList<>();
 
@@ -84,7 +85,8 @@ public final class GroupState {
         this.replicas = replicas;
         this.member = member;
         this.listener = listener;
-        this.maxFormatLevel = context.environment().getMaxFormatLevel(); this.childStores = new ChildStores(context, log, replicas, this);
+        this.maxFormatLevel = context.environment().getMaxFormatLevel();
+        this.childStores = new ChildStores(context, log, replicas, this);
         this.cursor = new LogCursor(log, this::resumeCommit);
     }
 
@@ -97,17 +99,22 @@ public final class GroupState {
         return pools;
     }
 
-    public ChildStores getChildStores() { return childStores; }
+    public ChildStores getChildStores() {
+        return childStores;
+    }
 
-SlotRange getSlots(int shardId) {
- long clusterId = member.getClusterId();
- return pools.extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId))).getSlots(shardId);
-}
+    SlotRange getSlots(int shardId) {
+        long clusterId = member.getClusterId();
+        return pools.extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId)))
+                .getSlots(shardId);
+    }
 
-/** Makes the member save its state, and then look for unused stores. */
-void requestSave() { changeCount++; }
+    /** Makes the member save its state, and then look for unused stores. */
+    void requestSave() {
+        changeCount++;
+    }
 
-public long getCommitIndex() {
+    public long getCommitIndex() {
         return commitIndex;
     }
 
@@ -262,14 +269,18 @@ public long getCommitIndex() {
                 commitWrite(entry.payload(), ++commitIndex);
             } else {
                 ControlEntry control = ControlEntry.decodePayload(entry.payload());
-                if (!prepareStores(control) || deleteOutdatedCheckpoint(control) || !childStores.provideStores(control)) {
+                if (!prepareStores(control)
+                        || deleteOutdatedCheckpoint(control)
+                        || !childStores.provideStores(control)) {
                     break;
                 }
                 commitIndex++;
                 commitControlEntry(control, entry.term());
             }
         }
-        isAdvancing = false; childStores.advanceCloning(); replicas.applyCommittedWrites();
+        isAdvancing = false;
+        childStores.advanceCloning();
+        replicas.applyCommittedWrites();
         listener.handleCommit();
         log.trimCache(commitIndex, knownCommitIndex);
     }
@@ -303,7 +314,7 @@ public long getCommitIndex() {
         switch (control) {
             case TermBegin entry -> commitTermBegin(entry);
             case ControlEntry.Split entry -> commitSplit(entry);
-case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
+            case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
             case CommitSetChange entry -> {
                 exclusion = new Exclusion(term, entry.excludedPosition());
                 // A saved readmission shows after a restart that two logs which still exclude this member are old.
@@ -329,12 +340,16 @@ case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
     }
 
     /** Advances the stores of the children from their parent's last sequence to their own first one. */
-private void commitSplit(ControlEntry.Split entry) {
- for (int childId : ShardIds.listChildIds(entry.route().shardId())) {
-  ShardState child = findShardOf(new StoreId(childId, 0));
-  if (child != null) { new StoreReplay(child, child.getReplica()).finishReplay(commitIndex); } } }
+    private void commitSplit(ControlEntry.Split entry) {
+        for (int childId : ShardIds.listChildIds(entry.route().shardId())) {
+            ShardState child = findShardOf(new StoreId(childId, 0));
+            if (child != null) {
+                new StoreReplay(child, child.getReplica()).finishReplay(commitIndex);
+            }
+        }
+    }
 
-private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
+    private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
         ShardState shard = getShard(entry.shardId());
         if (entry instanceof ScrubEnd end && shard.phase.isOwner()) {
             setScrubResult(shard, shard.scrubResult.applyScrubEnd(end, commitIndex, shard.sequence));
@@ -452,7 +467,10 @@ private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
             changeCount++;
             shard.scrubResult = ScrubResult.NONE;
         }
-        if (!hadStore && hasIncompleteClone(shard)) { shard.replica = replicas.createMissingReplica(shard.getStoreId()); } attachReplica(shard);
+        if (!hadStore && hasIncompleteClone(shard)) {
+            shard.replica = replicas.createMissingReplica(shard.getStoreId());
+        }
+        attachReplica(shard);
         if (wasUnknown && shard.phase.hasStore() && shard.route.generation() == 1) {
             // An empty store advances to the initial sequence of its pool, and an incompletely restored one is damaged.
             new StoreReplay(shard, shard.getReplica()).finishReplay(commitIndex);
@@ -465,9 +483,13 @@ private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
     }
 
     private boolean hasIncompleteClone(ShardState shard) {
- return shard.phase.hasStore() && shard.getStoreId().isClone() && !replicas.hasReplica(shard.getStoreId(), shard.lostRanges.getLast().first() - 1); }
+        return shard.phase.hasStore()
+                && shard.getStoreId().isClone()
+                && !replicas.hasReplica(
+                        shard.getStoreId(), shard.lostRanges.getLast().first() - 1);
+    }
 
-/** Gives {@code shard} the replica of its store. A repaired one replaces a damaged one only once it has caught up. */
+    /** Gives {@code shard} the replica of its store. A repaired one replaces a damaged one only once it has caught up. */
     public void attachReplica(ShardState shard) {
         ShardReplica replica = shard.phase.hasStore() ? selectReplica(shard) : null;
         shard.replica = replica;

@@ -80,7 +80,8 @@ public final class LogCompactor {
         boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
         long keptIndex = Math.min(findFirstKeptIndex(log, saved, expiredIndex), rebuildIndex);
         log.discardBefore(Math.min(keptIndex, Math.min(followerIndex, repairIndex)));
-        if (!flushReleasedStores(storeId -> state.findShardOf(storeId) != null || state.getChildStores().isCloning(storeId))) {
+        if (!flushReleasedStores(storeId ->
+                state.findShardOf(storeId) != null || state.getChildStores().isCloning(storeId))) {
             return;
         }
         if (state.getCommitIndex() == saved.index()) {

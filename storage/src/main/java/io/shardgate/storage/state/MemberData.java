@@ -7,9 +7,7 @@ import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
-import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.SlotRange;
-import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ReplicatedLog;
@@ -111,8 +109,13 @@ public record MemberData(
 
     private static void replayWrite(GroupState state, byte[] payload, long index) {
         ShardState writtenShard = state.findShard(ShardWrite.readShardId(payload));
-// The stores of a split shard's descendants may lack its last writes.
-for (ShardState shard : writtenShard != null && !writtenShard.getRoute().isSplit() ? List.of(writtenShard) : state.listShards()) {
- if (shard.getPhase().hasStore() && ShardWrite.isWriteOf(shard.getShardId(), payload)) { new StoreReplay(shard, shard.getReplica()).replayWrite(payload, index); } }
+        // The stores of a split shard's descendants may lack its last writes.
+        for (ShardState shard : writtenShard != null && !writtenShard.getRoute().isSplit()
+                ? List.of(writtenShard)
+                : state.listShards()) {
+            if (shard.getPhase().hasStore() && ShardWrite.isWriteOf(shard.getShardId(), payload)) {
+                new StoreReplay(shard, shard.getReplica()).replayWrite(payload, index);
+            }
+        }
     }
 }

@@ -1,6 +1,5 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.protocol.ShardIds;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
@@ -9,6 +8,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.ArrayList;
@@ -41,12 +41,12 @@ public final class ShardState {
     /** The last term in which this member appended a restart skip. It is neither logged nor saved. */
     private long skipTerm;
     /** This member has appended the shard's Split as the present primary. It is neither logged nor saved. */
-boolean isSplitAppended;
+    boolean isSplitAppended;
 
-/** This member has found the trim complete as a primary. It is neither logged nor saved. */
-private boolean isTrimmed;
+    /** This member has found the trim complete as a primary. It is neither logged nor saved. */
+    private boolean isTrimmed;
 
-/** The unfinished move into or out of the group. */
+    /** The unfinished move into or out of the group. */
     @Nullable
     MovePlan plan;
     /** The index of the unfinished move's MoveOutBegin. */
@@ -183,19 +183,29 @@ private boolean isTrimmed;
     }
 
     /** Returns whether a Split of {@code expectedRoute} would take effect. */
-public boolean canSplit(ShardRoute expectedRoute) { return phase == ShardPhase.OWNED && route.equals(expectedRoute); }
+    public boolean canSplit(ShardRoute expectedRoute) {
+        return phase == ShardPhase.OWNED && route.equals(expectedRoute);
+    }
 
-/** Returns whether no further write of the shard may be appended. */
-public boolean isSplitAppended() { return isSplitAppended; }
+    /** Returns whether no further write of the shard may be appended. */
+    public boolean isSplitAppended() {
+        return isSplitAppended;
+    }
 
-public void markSplitAppended() { isSplitAppended = true; }
+    public void markSplitAppended() {
+        isSplitAppended = true;
+    }
 
-/** Returns whether the store may have rows of other slots. Only a primary learns that it has none. */
-public boolean isTrimPending() { return !isTrimmed && !ShardIds.isRoot(getShardId()); }
+    /** Returns whether the store may have rows of other slots. Only a primary learns that it has none. */
+    public boolean isTrimPending() {
+        return !isTrimmed && !ShardIds.isRoot(getShardId());
+    }
 
-public void markTrimmed() { isTrimmed = true; }
+    public void markTrimmed() {
+        isTrimmed = true;
+    }
 
-public long getPinIndex() {
+    public long getPinIndex() {
         return pinIndex;
     }
 

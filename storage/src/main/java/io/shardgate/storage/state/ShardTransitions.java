@@ -77,7 +77,9 @@ final class ShardTransitions {
         if (control instanceof MoveEntry entry) {
             shardChanger.accept(entry.shardId(), shard -> applyEntry(shard, entry, index));
 
-        } else if (control instanceof ControlEntry.Split entry) { applySplit(entry.route(), shardChanger); } else if (control instanceof RecoveryBegin entry) {
+        } else if (control instanceof ControlEntry.Split entry) {
+            applySplit(entry.route(), shardChanger);
+        } else if (control instanceof RecoveryBegin entry) {
             for (DroppedShard dropped : entry.droppedShards()) {
                 shardChanger.accept(
                         dropped.route().shardId(), shard -> dropRecovered(shard, dropped, entry.highestMoveId()));
@@ -130,32 +132,32 @@ final class ShardTransitions {
     }
 
     private static void applySplit(ShardRoute route, BiConsumer<Integer, Consumer<ShardState>> shardChanger) {
-  List<GroupSnapshot.Shard> splitParents = new ArrayList<>();
-  shardChanger.accept(route.shardId(), parent -> {
-    if (parent.canSplit(route)) {
-      splitParents.add(parent.createSnapshot());
-      parent.phase = ShardPhase.ABSENT;
-      parent.route = route.createSplitRoute();
+        List<GroupSnapshot.Shard> splitParents = new ArrayList<>();
+        shardChanger.accept(route.shardId(), parent -> {
+            if (parent.canSplit(route)) {
+                splitParents.add(parent.createSnapshot());
+                parent.phase = ShardPhase.ABSENT;
+                parent.route = route.createSplitRoute();
+            }
+        });
+        for (GroupSnapshot.Shard parent : splitParents) {
+            for (ShardRoute childRoute : route.createSplitRoute().listChildRoutes()) {
+                shardChanger.accept(childRoute.shardId(), child -> createChild(child, childRoute, parent));
+            }
+        }
     }
-  });
-  for (GroupSnapshot.Shard parent : splitParents) {
-    for (ShardRoute childRoute : route.createSplitRoute().listChildRoutes()) {
-      shardChanger.accept(childRoute.shardId(), child -> createChild(child, childRoute, parent));
+
+    private static void createChild(ShardState child, ShardRoute route, GroupSnapshot.Shard parent) {
+        child.route = route;
+        child.phase = ShardPhase.OWNED;
+        child.storeMoveId = 0;
+        child.highestMoveId = parent.highestMoveId();
+        child.restartSequence = parent.restartSequence();
+        child.lostRanges = parent.lostRanges();
+        addLostRange(child, SequenceRange.createSplitRange(parent.sequence()));
     }
-  }
-}
 
-private static void createChild(ShardState child, ShardRoute route, GroupSnapshot.Shard parent) {
-  child.route = route;
-  child.phase = ShardPhase.OWNED;
-  child.storeMoveId = 0;
-  child.highestMoveId = parent.highestMoveId();
-  child.restartSequence = parent.restartSequence();
-  child.lostRanges = parent.lostRanges();
-  addLostRange(child, SequenceRange.createSplitRange(parent.sequence()));
-}
-
-private static void applyEntry(ShardState shard, MoveEntry moveEntry, long index) {
+    private static void applyEntry(ShardState shard, MoveEntry moveEntry, long index) {
         switch (moveEntry) {
             case MoveOutBegin entry -> beginMoveOut(shard, entry.plan(), index);
             case Handoff entry -> applyHandoff(shard, entry);

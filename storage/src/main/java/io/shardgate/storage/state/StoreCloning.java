@@ -1,17 +1,18 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.storage.log.ReplicatedLog;
-import java.util.List;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.log.LogCursor;
-import java.util.ArrayList;
-import io.shardgate.storage.shard.ReplicaSet;
-import io.shardgate.storage.shard.CheckpointExport;
+import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.storage.shard.CheckpointExport;
+import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
-import io.shardgate.core.disk.StoreId;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Clones one store for descendants of its shard. Invariant: each clone has exactly the source's committed writes up to its own
  * sequence, so its content does not depend on when the checkpoint was taken.
@@ -36,7 +37,13 @@ final class StoreCloning {
     private boolean hasEnded;
 
     /** {@code stepRequester} causes a call of {@link #advanceCloning} in a later event. */
-    StoreCloning(ReplicatedLog log, ReplicaSet replicas, GroupState state, ShardState source, List<StoreId> storeIds, Runnable stepRequester) {
+    StoreCloning(
+            ReplicatedLog log,
+            ReplicaSet replicas,
+            GroupState state,
+            ShardState source,
+            List<StoreId> storeIds,
+            Runnable stepRequester) {
         this.log = log;
         this.replicas = replicas;
         this.state = state;
@@ -52,23 +59,32 @@ final class StoreCloning {
         export.startExport(stepRequester);
     }
 
-    boolean hasStore(StoreId storeId) { return storeIds.contains(storeId); }
+    boolean hasStore(StoreId storeId) {
+        return storeIds.contains(storeId);
+    }
 
     /** Returns the first log index that a clone may need, also after a restart. */
-    long getRetainedIndex() { return firstIndex; }
+    long getRetainedIndex() {
+        return firstIndex;
+    }
 
     /** Returns false once a move, a snapshot, a recovery or damage has changed the source or a clone. */
     boolean isCurrent() {
-        return !hasEnded && export.findFailure() == null
-            && source.equals(state.findShardOf(sourceReplica.getStoreId()))
-            && source.getRoute().equals(route)
-            && nextIndex >= log.getFirstIndex()
-            && isOpen(sourceReplica)
-            && clones.stream().allMatch(this::isOpen);
+        return !hasEnded
+                && export.findFailure() == null
+                && source.equals(state.findShardOf(sourceReplica.getStoreId()))
+                && source.getRoute().equals(route)
+                && nextIndex >= log.getFirstIndex()
+                && isOpen(sourceReplica)
+                && clones.stream().allMatch(this::isOpen);
     }
 
     /** Returns whether the clones have every committed write, and their active players are cached. */
-    boolean isReady() { return clones.size() == storeIds.size() && nextIndex > state.getCommitIndex() && clones.stream().noneMatch(replicas::isPreloading); }
+    boolean isReady() {
+        return clones.size() == storeIds.size()
+                && nextIndex > state.getCommitIndex()
+                && clones.stream().noneMatch(replicas::isPreloading);
+    }
 
     /** Requires {@link #isCurrent}. */
     void advanceCloning() {
@@ -84,10 +100,14 @@ final class StoreCloning {
     /** Leaves the clones to the log entry that uses them, or else to {@link UnusedStores}. */
     void endCloning() {
         hasEnded = true;
-        if (!isInstalling) { export.closeExport(); }
+        if (!isInstalling) {
+            export.closeExport();
+        }
     }
 
-    private boolean isOpen(ShardReplica replica) { return replica.equals(replicas.findReplica(replica.getStoreId())); }
+    private boolean isOpen(ShardReplica replica) {
+        return replica.equals(replicas.findReplica(replica.getStoreId()));
+    }
 
     private void installClone(StoreId storeId, CheckpointLocation checkpoint) {
         if (replicas.hasReplica(storeId, sourceReplica.getCommittedSequence() + 1)) {
@@ -96,18 +116,19 @@ final class StoreCloning {
             return;
         }
         isInstalling = true;
-        replicas.installClone(storeId, state.getSlots(storeId.shardId()), sourceReplica.getStoreId(), checkpoint, () -> {
-            isInstalling = false;
-            ShardReplica clone = replicas.findReplica(storeId);
-            if (clone == null || hasEnded) {
-                endCloning();
-                state.requestSave();
-            } else {
-                clones.add(clone);
-                replicas.preloadShard(clone);
-            }
-            stepRequester.run();
-        });
+        replicas.installClone(
+                storeId, state.getSlots(storeId.shardId()), sourceReplica.getStoreId(), checkpoint, () -> {
+                    isInstalling = false;
+                    ShardReplica clone = replicas.findReplica(storeId);
+                    if (clone == null || hasEnded) {
+                        endCloning();
+                        state.requestSave();
+                    } else {
+                        clones.add(clone);
+                        replicas.preloadShard(clone);
+                    }
+                    stepRequester.run();
+                });
     }
 
     private void replayLog() {

@@ -1,6 +1,5 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
@@ -83,9 +82,9 @@ public final class UnusedStores {
                         .contains(storeId.shardId())) {
             return false;
         } else if (current == null && storeId.isClone()) {
-// A split that does take effect clones its stores again. A restore creates them before the first entry.
-return saved.index() > 0 && !data.state().getChildStores().isCloning(storeId);
-} else if (current == null) {
+            // A split that does take effect clones its stores again. A restore creates them before the first entry.
+            return saved.index() > 0 && !data.state().getChildStores().isCloning(storeId);
+        } else if (current == null) {
             // A recovered history does not know the shard, which belongs to another group.
             return saved.recoveries().stream()
                     .anyMatch(recovery ->
