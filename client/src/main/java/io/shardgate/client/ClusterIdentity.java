@@ -2,6 +2,7 @@ package io.shardgate.client;
 
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.DataCommand;
@@ -9,6 +10,7 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.UnknownPoolException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The cluster that the first router named. Sequences mean nothing on another, so its routers are refused. */
@@ -55,6 +57,15 @@ final class ClusterIdentity {
             PoolTable.Pool known = pools.getPool(poolIndex);
             if (!known.name().equals(name) || known.shardCount() != shardCount) {
                 throw new IllegalStateException("a router has pool " + name + "=" + shardCount + ", expected " + known);
+            }
+        }
+    }
+
+    /** Splits are never forgotten. An entry under a smaller shard than the one that answered is still correct. */
+    void learnShard(int shardId) {
+        if (!ShardIds.isRoot(shardId) && !pools.isSplit(ShardIds.getParentId(shardId))) {
+            synchronized (this) {
+                pools = pools.withShards(List.of(shardId));
             }
         }
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the changes of keys from one shard's log entries, in their order, without the shard's rows. Applying the results gives
- * the shard's keys: page splits, conversions and request records yield none, and a long value appears with the write that uses it.
+ * the shard's keys: page splits, trims, conversions and request records yield none, and a long value appears with the write that uses it.
  */
 public final class ChangeDecoder {
     private final UnaryOperator<byte[]> earlierChunks;
@@ -50,7 +50,9 @@ public final class ChangeDecoder {
         List<RowChange> pageChanges = new ArrayList<>();
         for (RowChange change : changes) {
             boolean hasValue = change.kind() != RowChange.Kind.DELETE && change.kind() != RowChange.Kind.DISCARD_RANGE;
-            if (change.key()[0] == RowTables.HEADS && !KeyLock.isLockChange(change)) {
+            if (change.key()[0] == RowTables.HEADS
+                    && change.kind() != RowChange.Kind.DISCARD_RANGE
+                    && !KeyLock.isLockChange(change)) {
                 applyHeadChange(
                         keys.computeIfAbsent(RowKeys.copyKeyName(change.key()), _ -> new ChangedKey()),
                         change,

@@ -1,5 +1,6 @@
 package io.shardgate.core.row;
 
+import io.shardgate.protocol.command.ScanCursors;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -33,6 +34,7 @@ public final class RowTables {
     public static final byte PURGE_REQUEST = 'Q';
 
     public static final byte RETENTION = 'R';
+    public static final byte TRIM_PROGRESS = 'S';
     public static final byte UNREFERENCED_CHUNKS = 'T';
 
     /** The intents and decisions of transactions on several slots. */
@@ -56,6 +58,11 @@ public final class RowTables {
     /** Requires {@link #hasTagPrefix}. */
     public static int getTagPrefix(byte[] key) {
         return ByteBuffer.wrap(key).getInt(key[0] == HEADS ? 1 : RowReader.SCAN_PREFIX_BYTES);
+    }
+
+    /** Requires {@link #hasTagPrefix}. */
+    public static int getSlot(byte[] key) {
+        return ScanCursors.getSlot((long) getTagPrefix(key) << Integer.SIZE);
     }
 
     /** Returns the smallest key of {@code table}. */

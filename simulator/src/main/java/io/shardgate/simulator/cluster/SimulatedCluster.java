@@ -8,7 +8,9 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.MapMessage;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskObserver;
@@ -19,8 +21,10 @@ import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +48,20 @@ public final class SimulatedCluster {
     private final List<RouterHost> routers = new ArrayList<>();
     private final List<List<StorageHost>> groups = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
+    private final Set<Integer> splitShardIds = new HashSet<>();
     private RecordLifetime recordLifetime = RecordLifetime.BOOT;
 
     public SimulatedCluster(SimulationContext context, ClusterSettings settings) {
         this.context = context;
         this.settings = settings;
         network = new Network(context, settings.timing());
+        network.addObserver(envelope -> {
+            if (envelope.message() instanceof MapMessage.MapUpdate update) {
+                update.shards().stream()
+                        .filter(ShardRoute::isSplit)
+                        .forEach(route -> splitShardIds.add(route.shardId()));
+            }
+        });
         metadata = new MetadataEnsemble(context);
         archive = new SimulatedArchive(context);
         for (int index = 0; index < COORDINATOR_COUNT; index++) {
@@ -187,6 +199,11 @@ public final class SimulatedCluster {
 
     public void addDiskObserver(DiskObserver observer) {
         diskObservers.add(observer);
+    }
+
+    /** Returns the shards that any coordinator has published as split. */
+    public Set<Integer> getSplitShardIds() {
+        return splitShardIds;
     }
 
     public SimulationContext getContext() {

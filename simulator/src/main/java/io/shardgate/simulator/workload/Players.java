@@ -1,9 +1,11 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.PoolNotice;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
@@ -12,9 +14,11 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The players of a simulation: the same number in each shard. */
@@ -24,6 +28,7 @@ public final class Players {
     private final List<List<Player>> playersByShardId = new ArrayList<>();
     private final List<Player> allPlayers = new CopyOnWriteArrayList<>();
     private final int playersPerShard;
+    private final Set<Integer> loggedSplitShardIds = new HashSet<>();
     private int poolCount;
 
     public Players(SimulatedCluster cluster, int playersPerShard) {
@@ -38,6 +43,8 @@ public final class Players {
                 addPools(notice.pools());
             } else if (envelope.message() instanceof Appoint appointment) {
                 addPools(appointment.pools());
+            } else if (envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue()) {
+                loggedSplitShardIds.add(request.route().shardId());
             }
         });
     }
@@ -64,8 +71,9 @@ public final class Players {
         return allPlayers;
     }
 
+    /** Returns the players of the root of {@code shardId}. */
     public List<Player> getShardPlayers(int shardId) {
-        return playersByShardId.get(shardId);
+        return playersByShardId.get(ShardIds.getRootId(shardId));
     }
 
     /** Creates a write whose request ID is a UUIDv7 if {@code canExpire} is set, and otherwise permanent. */
@@ -83,6 +91,22 @@ public final class Players {
         Map<Player, BitSet> writes = new LinkedHashMap<>();
         getShardPlayers(shardId).forEach(player -> writes.put(player, player.copyConfirmedWrites()));
         return writes;
+    }
+
+    /** Returns the shard of {@code player} if every split that may be logged has committed. */
+    public int findSmallestShardId(Player player) {
+        return ShardIds.streamLeaves(player.shardId, loggedSplitShardIds::contains)
+                .filter(player::isInShard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Removes the players that a split, which may have committed by now, separates from {@code player}. */
+    Map<Player, BitSet> retainShardOf(Player player, Map<Player, BitSet> writes) {
+        int shardId = findSmallestShardId(player);
+        Map<Player, BitSet> retained = new LinkedHashMap<>(writes);
+        retained.keySet().removeIf(other -> !other.isInShard(shardId));
+        return retained;
     }
 
     long getWallClockMillis() {
