@@ -20,10 +20,10 @@ import java.util.List;
 public final class TagContent {
     private TagContent() {}
 
-    /** Returns the whole value of each key, without the writes of unresolved intents. */
+    /** Returns the whole value of each key. Throws KeyLockedException if an unresolved transaction may have changed one. */
     public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
-        keyspace.ignoreLocksAfter(0);
+
         return KeyScan.listTagKeys(keyspace, hashTag).stream()
                 .map(key -> readValue(keyspace, keyspace.loadKey(key)))
                 .toList();

@@ -2,10 +2,12 @@ package io.shardgate.commands;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ChangeDecoder;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.transaction.LoggedTransaction;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
@@ -73,6 +75,42 @@ class CommitTest {
         resolve(prepareSequence);
 
         assertThat(shard.runLine("GET b")).isEqualTo("$1 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "{b}:absent"})
+    void tagWithALockedKeyHasNoRestorableContent(String key) {
+        shard.runLine("SET b 1");
+        prepare("SET " + key + " 2");
+
+        assertThatThrownBy(() -> TagContent.readKeys(shard, encodeText("b"))).isInstanceOf(KeyLockedException.class);
+    }
+
+    @Test
+    void erasureWaitsForTheLockOfAnAbsentKey() {
+        prepare("SET {b}:gift 1");
+        long prepareSequence = shard.sequence;
+
+        assertThat(shard.runWrite(encodeText("erasure"), InMemoryShard.encodeArguments("ERASETAG", "b"))
+                        .blockingLock())
+                .isNotNull();
+
+        resolve(prepareSequence);
+        assertThat(shard.runLine("ERASETAG b")).isEqualTo(":1");
+    }
+
+    @Test
+    void erasureOfTheHomeKeepsDecisionsAndAbortRecords() {
+        String vote = "*2\r\n:1\r\n*1\r\n:5\r\n";
+        Attempt aborted = createAttempt(2);
+        runCommand(createDecide(attempt, vote));
+        runCommand(CommitCommands.createQuery(aborted.homeKey(), aborted.attemptId()));
+
+        assertThat(shard.runLine("ERASETAG a")).isEqualTo(":1");
+
+        assertThat(runCommand(CommitCommands.createQuery(attempt.homeKey(), attempt.attemptId())))
+                .isEqualTo("*3 $1 a $1 b :1");
+        assertThat(shard.runCommand(createDecide(aborted, vote).arguments())).startsWith("-TXNRETRY");
     }
 
     @Test

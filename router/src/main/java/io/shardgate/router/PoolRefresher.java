@@ -79,7 +79,7 @@ public final class PoolRefresher {
                             ? CallResult.createError(
                                     scan.isOrdered() ? CallResult.Status.TIMEOUT : CallResult.Status.TRYAGAIN,
                                     UNCONFIRMED_REASON)
-                            : new CallResult(page.status(), RespValues.joinArray(elements), page.sequence()));
+                            : page.withReply(RespValues.joinArray(elements)));
         };
         if (nextPoolIndex < routes.getPools().getPoolCount()) {
             completion.accept(Outcome.NOT_REFRESHED);

@@ -246,11 +246,8 @@ final class DataCommands {
 
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
-                error = new CallResult(
-                        result.status(),
-                        SessionReplies.appendToken(
-                                pending.session, parts.get(partIndex).shardId(), result, result.reply()),
-                        result.sequence());
+                error = result.withReply(SessionReplies.appendToken(
+                        pending.session, parts.get(partIndex).shardId(), result, result.reply()));
             } else if (error == null) {
                 results[partIndex] = result;
                 replyBytes += result.reply().length;

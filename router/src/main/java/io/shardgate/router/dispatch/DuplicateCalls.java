@@ -75,7 +75,9 @@ final class DuplicateCalls {
             return null;
         }
         // The write may have run before the duplicate arrived, so its sequence must not start a session.
-        return duplicate.isWrite ? new CallResult(Status.DUPLICATE, result.reply(), result.sequence()) : result;
+        return duplicate.isWrite
+                ? new CallResult(Status.DUPLICATE, result.reply(), result.sequence(), result.transactionSequence())
+                : result;
     }
 
     private static boolean isJoinable(RoutedRequest request) {

@@ -2,7 +2,10 @@ package io.shardgate.router.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.router.RouterFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,25 @@ class DuplicateCallsTest {
     void callThatMayNeedAnotherReplyIsSent(String firstCall, String secondCall) {
         sendCalls(firstCall, secondCall);
         assertThat(fixture.takeRequests()).hasSize(2);
+    }
+
+    @Test
+    void duplicateAlsoDropsTheEntriesOfOtherShards() {
+        client.sendCommands("MULTIPLEX TRANSACTIONS");
+        sendCalls("5 0 r INCR b", "5 0 r INCR b");
+        var request = fixture.takeOnlyRequest();
+
+        fixture.deliverMessage(
+                request.address(),
+                new DataReply(
+                        request.message().callId(),
+                        RespValues.OK,
+                        9,
+                        false,
+                        new RoutingHints(1, 0, 9, false, 0, -1),
+                        7));
+
+        assertThat(client.takeOutput()).isEqualTo("*3\r\n:1\r\n:-12\r\n+OK\r\n*3\r\n:2\r\n:-12\r\n+OK\r\n");
     }
 
     @Test

@@ -8,9 +8,11 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.TagContent;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.command.Arguments;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -68,7 +70,16 @@ public final class TagHistory implements WriteFeed.Listener {
         if (!history.isPastTime) {
             throw new IOException(absence + ", which is after its last restore point");
         }
-        return TagContent.readKeys(RecordReader.wrapRows(rows), tag.text());
+        try {
+            return TagContent.readKeys(RecordReader.wrapRows(rows), tag.text());
+        } catch (KeyLockedException conflict) {
+            throw new IOException(
+                    "a transaction on several slots had locked key="
+                            + Arguments.quoteArgument(
+                                    RowKeys.copyKeyName(conflict.getLock().headKey())) + " at time=" + time
+                            + ", so that state may lack its half; choose a time before or after the transaction",
+                    conflict);
+        }
     }
 
     @Override
