@@ -70,6 +70,21 @@ class FaultDriver:
         for thread in self.threads:
             thread.start()
 
+    def start_splits(self, seed: int, split_count: int) -> None:
+        """Spreads about `split_count` splits over the run."""
+        action = partial(self.split_random_shard, (self.end_time - self.start_time) / split_count)
+        thread = threading.Thread(target=self.run_loop, args=(action, 0, random.Random(f"{seed}/splits")), daemon=True)
+        self.threads.append(thread)
+        thread.start()
+
+    def split_random_shard(self, mean_interval_seconds: float, generator: random.Random) -> None:
+        time.sleep(generator.uniform(0, 2 * mean_interval_seconds))
+        if shards := (self.cluster.get_status() or {}).get("shards"):
+            shard_option = f"--shard={generator.choice(shards)['id']}"
+            result = self.cluster.run_command("split", shard_option, "--timeout=20s")
+            event = "split completed" if result.returncode == 0 else "split refused"
+            self.log_event(event, f"{shard_option} {result.stderr.strip()}")
+
     def list_move_actions(self) -> list[Action]:
         """Each action of this list and of the next is repeated on a thread of its own."""
         return [self.move_random_shard, self.move_random_shard]

@@ -43,6 +43,7 @@ import io.shardgate.coordinator.state.NodeRegistry;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.BackupMessage;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
@@ -203,6 +204,7 @@ final class ElectedCoordinator {
                 outages.addRouter(sender, request.maxFormatLevel());
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
+            case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
             case TransactionReport report -> statusBuilder.handleTransactionReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->

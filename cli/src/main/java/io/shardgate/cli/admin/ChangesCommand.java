@@ -10,6 +10,8 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.server.history.DecodedWrite;
 import io.shardgate.server.history.HashTag;
 import io.shardgate.server.history.WriteDecoders;
@@ -59,6 +61,9 @@ public final class ChangesCommand implements Callable<Integer> {
     private boolean isFollowing;
 
     private final Writer output = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
+
+    /** The shards of the point that is being printed. */
+    private PoolTable pools = PoolTable.createInitial(0, 1);
 
     private final class LinePrinter implements WriteFeed.Listener {
         private final WriteDecoders decoders;
@@ -112,7 +117,10 @@ public final class ChangesCommand implements Callable<Integer> {
         WriteFeed feed = new WriteFeed(
                 archive,
                 archive.readPoint(names.get(baseIndex)),
-                new LinePrinter(new WriteDecoders(archive, key -> tag == null || tag.isTagOf(key))));
+                new LinePrinter(new WriteDecoders(
+                        archive,
+                        (shardId, key) -> (tag == null || tag.isTagOf(key))
+                                && pools.getSlots(shardId).containsSlot(Slots.computeSlot(key)))));
         if (position != null) {
             feed.skipWrites(
                     archive.readPoint(names.get(baseIndex + 1)),
@@ -135,6 +143,7 @@ public final class ChangesCommand implements Callable<Integer> {
         try {
             for (PointName name : names) {
                 RestorePoint point = archive.readPoint(name);
+                pools = point.createPoolTable(archive.clusterId());
                 for (ShardChain chain : tag == null
                         ? point.shards()
                         : point.findChainOfKey(archive.clusterId(), tag.createKey()).stream()

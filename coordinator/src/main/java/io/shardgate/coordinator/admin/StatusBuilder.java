@@ -29,7 +29,9 @@ import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Builds {@link ClusterStatus} snapshots. */
 public final class StatusBuilder {
@@ -85,8 +87,11 @@ public final class StatusBuilder {
 
     public ClusterStatus buildStatus() {
         PoolTable table = state.createPoolTable();
+        Set<Group> committingGroups = state.getGroups().values().stream()
+                .filter(ReportedHealth::isCommitting)
+                .collect(Collectors.toSet());
         List<ShardStatus> shards = state.getShards().stream()
-                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id)))
+                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id), committingGroups))
                 .toList();
         return new ClusterStatus(
                 state.getClusterId(),
@@ -217,7 +222,7 @@ public final class StatusBuilder {
         return route.asyncFollower().nodeId().equals(nodeId) ? Role.ASYNC_FOLLOWER : Role.NONE;
     }
 
-    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool) {
+    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool, Set<Group> committingGroups) {
         Group owner = state.getGroups().get(shard.getRoute().groupId());
         return new ShardStatus(
                 shard.id,
@@ -228,7 +233,7 @@ public final class StatusBuilder {
                 shard.isActivated()
                         && owner != null
                         && !tracker.conflicts.isContested(shard.id)
-                        && ReportedHealth.isCommitting(owner)
+                        && committingGroups.contains(owner)
                         && !DisputeCommands.isDisputed(owner, shard.id),
                 shard.getSequence(),
                 shard.getSizeBytes(),

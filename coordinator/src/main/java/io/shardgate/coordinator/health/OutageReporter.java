@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Tells the routers which shards need an operator or have not served for a long time, so that ordered commands stop waiting for them. */
 public final class OutageReporter {
@@ -49,13 +50,18 @@ public final class OutageReporter {
         }
         nextReportMillis = nowMillis + OutageNotice.INTERVAL_MILLIS;
         List<Integer> shardIds = new ArrayList<>();
+        Set<Integer> intactGroupIds = state.getGroups().values().stream()
+                .filter(OutageReporter::isIntact)
+                .map(group -> group.id)
+                .collect(Collectors.toSet());
         for (Shard shard : state.getShards()) {
+            boolean isOwnerIntact = intactGroupIds.contains(shard.getRoute().groupId());
             Group owner = state.getGroups().get(shard.getRoute().groupId());
             if (state.restore.isRunning()
                     || isShardContested.test(shard.id)
-                    || (owner != null && isDisputed(shard, owner))) {
+                    || (owner != null && !isOwnerIntact && isDisputed(shard, owner))) {
                 shardIds.add(shard.id);
-            } else if (owner != null && isServed(shard, owner)) {
+            } else if (owner != null && (isOwnerIntact ? shard.isActivated() : isServed(shard, owner))) {
                 outageStartMillisByShardId.remove(shard.id);
             } else if (nowMillis - outageStartMillisByShardId.computeIfAbsent(shard.id, _ -> nowMillis)
                     >= OutageNotice.MIN_OUTAGE_MILLIS) {
@@ -67,6 +73,15 @@ public final class OutageReporter {
             routers.stream().filter(Peer::isWritable).forEach(router -> router.sendMessage(notice));
         }
         hasReportedOutage = !shardIds.isEmpty();
+    }
+
+    /** Returns whether {@code group} serves all of its activated shards, which then need no check of their own. */
+    private static boolean isIntact(Group group) {
+        return ReportedHealth.isCommitting(group)
+                && group.listNodes(node ->
+                                        node.isRunning() && node.getHeartbeat().storeHealth() == null)
+                                .size()
+                        == 3;
     }
 
     private static boolean isDisputed(Shard shard, Group owner) {

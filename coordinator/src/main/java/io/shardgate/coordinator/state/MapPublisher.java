@@ -13,6 +13,7 @@ import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.ShardIds;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -79,7 +80,7 @@ public final class MapPublisher {
                     .findFirst()
                     .ifPresent(firstNewPool -> List.copyOf(shardRoutes.values()).stream()
                             .map(Versioned::value)
-                            .filter(route -> route.shardId() >= firstNewPool.firstShardId())
+                            .filter(route -> ShardIds.getRootId(route.shardId()) >= firstNewPool.firstShardId())
                             .forEach(this::publishShard));
         }
     }

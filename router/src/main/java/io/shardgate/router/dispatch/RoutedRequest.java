@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
@@ -63,10 +64,14 @@ final class RoutedRequest {
     /** Copies from the request, which spare the timeout check of thousands of waiting requests a cache miss for each. */
     final long deadlineNanos;
 
-    final int shardId;
+    /** The shard of the next send. */
+    int shardId;
+
+    /** The smallest shard that the request was routed to. The sequence of a reply to any send is a valid entry of it. */
+    int entryShardId;
 
     /** Whether this is a read that needs a read index whatever the member's position. */
-    final boolean isFreshRead;
+    boolean isFreshRead;
 
     final int requestBytes;
 
@@ -159,13 +164,24 @@ final class RoutedRequest {
         this.hasOwnRequestId = shardRequest.requestId() == null;
         this.deadlineNanos = shardRequest.deadlineNanos();
         this.shardId = shardRequest.shardId();
-        this.isFreshRead =
-                !isWrite && (shardRequest.isFresh() || shardRequest.tokenSequence() == DataMessage.NO_SEQUENCE);
+        this.entryShardId = shardId;
+        this.isFreshRead = !isWrite
+                && (shardRequest.isFresh()
+                        || shardRequest.tokenSequence() == DataMessage.NO_SEQUENCE
+                        || FoldedSequences.isFolded(shardRequest.tokenSequence()));
         this.requestBytes = countBytes(shardRequest.command().arguments());
         this.shape = isWrite ? 0 : replySizes.getShape(shardRequest.command());
         this.expectedReplyBytes = isWrite ? 0 : replySizes.estimateBytes(shape);
         this.flowId = classifyTraffic().createFlowId(shardRequest.clientHash());
         this.reservation = new ReplyReservation(this, shardRequest.origin());
+    }
+
+    /** Continues on the shard that now has the request's slot. A session's first read of a shard is fresh. */
+    void changeShard(int newShardId) {
+        shardId = newShardId;
+        entryShardId = Math.max(entryShardId, newShardId);
+        isFreshRead = !isWrite;
+        generation = 0;
     }
 
     State getState() {

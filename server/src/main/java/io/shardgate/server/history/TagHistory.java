@@ -8,9 +8,11 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.TagContent;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.command.Arguments;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -54,8 +56,11 @@ public final class TagHistory implements WriteFeed.Listener {
             throw new IOException("the checkpoint of shardId=" + baseChain.shardId()
                     + " has rows of release 0.1.0, which only the restore of a cluster reads");
         }
-        TagHistory history =
-                new TagHistory(time.toEpochMilli(), rows, new WriteDecoders(archive, tag::isTagOf), laterWriteListener);
+        TagHistory history = new TagHistory(
+                time.toEpochMilli(),
+                rows,
+                new WriteDecoders(archive, (_, key) -> tag.isTagOf(key)),
+                laterWriteListener);
         WriteFeed feed = new WriteFeed(archive, basePoint, history);
         for (PointName name : names.subList(names.indexOf(baseName), names.size())) {
             Optional<ShardChain> chain = archive.readPoint(name).findChainOfKey(archive.clusterId(), tag.createKey());
@@ -68,7 +73,16 @@ public final class TagHistory implements WriteFeed.Listener {
         if (!history.isPastTime) {
             throw new IOException(absence + ", which is after its last restore point");
         }
-        return TagContent.readKeys(RecordReader.wrapRows(rows), tag.text());
+        try {
+            return TagContent.readKeys(RecordReader.wrapRows(rows), tag.text());
+        } catch (KeyLockedException conflict) {
+            throw new IOException(
+                    "a transaction on several slots had locked key="
+                            + Arguments.quoteArgument(
+                                    RowKeys.copyKeyName(conflict.getLock().headKey())) + " at time=" + time
+                            + ", so that state may lack its half; choose a time before or after the transaction",
+                    conflict);
+        }
     }
 
     @Override

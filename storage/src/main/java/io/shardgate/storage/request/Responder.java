@@ -8,6 +8,8 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -85,7 +87,7 @@ final class Responder {
         if (reason == RefusalReason.STALE_ROUTE && call.isWrite()) {
             staleEpochCounter.accept(1);
         }
-        ShardState shard = data.state().findShard(call.request.shardId());
+        ShardState shard = findShardOrAncestor(call.request.shardId());
         Role role = roles.getRole();
         ShardRoute shardRoute = null;
         GroupRoute groupRoute = null;
@@ -94,7 +96,11 @@ final class Responder {
             // A route older than the router's would only displace this group's roles.
             if (shard != null && shard.getRoute().generation() >= call.request.generation()) {
                 shardRoute = shard.getRoute();
-                groupRoute = shard.getPhase().isOwner() ? groupRoute : shard.getOwner();
+                groupRoute = shard.getPhase().isOwner()
+                                || (shardRoute.isSplit()
+                                        && shardRoute.groupId() == data.member().getGroupId())
+                        ? groupRoute
+                        : shard.getOwner();
             }
         }
         call.router.sendMessage(
@@ -118,7 +124,8 @@ final class Responder {
     }
 
     private static boolean isTokenValid(ShardState shard, long tokenSequence) {
-        return tokenSequence <= shard.getSequence() && !shard.isSequenceLost(tokenSequence);
+        return FoldedSequences.getRequiredSequence(tokenSequence) <= shard.getSequence()
+                && !shard.isSequenceLost(tokenSequence);
     }
 
     private void releaseCall(StorageRequest call) {
@@ -142,5 +149,11 @@ final class Responder {
                 (int) (context.environment().getUtilization() * 100),
                 plan == null ? -1 : plan.target().groupId(),
                 roles.findServingPrimary() == null ? 0 : data.state().getCommitIndex());
+    }
+
+    /** A forced recovery may have undone the split that a router has seen. */
+    private @Nullable ShardState findShardOrAncestor(int shardId) {
+        ShardState shard = data.state().findShard(shardId);
+        return shard != null || ShardIds.isRoot(shardId) ? shard : findShardOrAncestor(ShardIds.getParentId(shardId));
     }
 }

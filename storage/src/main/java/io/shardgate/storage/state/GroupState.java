@@ -11,7 +11,10 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.RecoveryPoint;
+import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.FormatLevelRaise;
@@ -24,6 +27,7 @@ import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.LogCursor;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
@@ -56,6 +60,7 @@ public final class GroupState {
     private final Listener listener;
     private final int maxFormatLevel;
     private final LogCursor cursor;
+    private final ChildStores childStores;
     private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
     private final List<ShardState> knownShards = new ArrayList<>();
 
@@ -75,12 +80,13 @@ public final class GroupState {
     private boolean isAdvancing;
     private int pendingStoreCount;
 
-    GroupState(ReplicatedLog log, ReplicaSet replicas, LocalMember member, Listener listener, int maxFormatLevel) {
+    GroupState(NodeContext context, ReplicatedLog log, ReplicaSet replicas, LocalMember member, Listener listener) {
         this.log = log;
         this.replicas = replicas;
         this.member = member;
         this.listener = listener;
-        this.maxFormatLevel = maxFormatLevel;
+        this.maxFormatLevel = context.environment().getMaxFormatLevel();
+        this.childStores = new ChildStores(context, log, replicas, this);
         this.cursor = new LogCursor(log, this::resumeCommit);
     }
 
@@ -91,6 +97,21 @@ public final class GroupState {
 
     public PoolCatalog getPools() {
         return pools;
+    }
+
+    public ChildStores getChildStores() {
+        return childStores;
+    }
+
+    SlotRange getSlots(int shardId) {
+        long clusterId = member.getClusterId();
+        return pools.extendTable(PoolTable.createInitial(clusterId, ClusterIds.getDefaultShardCount(clusterId)))
+                .getSlots(shardId);
+    }
+
+    /** Makes the member save its state, and then look for unused stores. */
+    void requestSave() {
+        changeCount++;
     }
 
     public long getCommitIndex() {
@@ -248,7 +269,9 @@ public final class GroupState {
                 commitWrite(entry.payload(), ++commitIndex);
             } else {
                 ControlEntry control = ControlEntry.decodePayload(entry.payload());
-                if (!prepareStores(control) || deleteOutdatedCheckpoint(control)) {
+                if (!prepareStores(control)
+                        || deleteOutdatedCheckpoint(control)
+                        || !childStores.provideStores(control)) {
                     break;
                 }
                 commitIndex++;
@@ -256,6 +279,7 @@ public final class GroupState {
             }
         }
         isAdvancing = false;
+        childStores.advanceCloning();
         replicas.applyCommittedWrites();
         listener.handleCommit();
         log.trimCache(commitIndex, knownCommitIndex);
@@ -289,6 +313,7 @@ public final class GroupState {
         pools = ShardTransitions.mergePools(pools, control);
         switch (control) {
             case TermBegin entry -> commitTermBegin(entry);
+            case ControlEntry.Split entry -> commitSplit(entry);
             case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
             case CommitSetChange entry -> {
                 exclusion = new Exclusion(term, entry.excludedPosition());
@@ -311,6 +336,16 @@ public final class GroupState {
         }
         if (entry.restartSequence() != 0) {
             shards.forEach(shard -> shard.restartSequence = entry.restartSequence());
+        }
+    }
+
+    /** Advances the stores of the children from their parent's last sequence to their own first one. */
+    private void commitSplit(ControlEntry.Split entry) {
+        for (int childId : ShardIds.listChildIds(entry.route().shardId())) {
+            ShardState child = findShardOf(new StoreId(childId, 0));
+            if (child != null) {
+                new StoreReplay(child, child.getReplica()).finishReplay(commitIndex);
+            }
         }
     }
 
@@ -432,6 +467,9 @@ public final class GroupState {
             changeCount++;
             shard.scrubResult = ScrubResult.NONE;
         }
+        if (!hadStore && hasIncompleteClone(shard)) {
+            shard.replica = replicas.createMissingReplica(shard.getStoreId());
+        }
         attachReplica(shard);
         if (wasUnknown && shard.phase.hasStore() && shard.route.generation() == 1) {
             // An empty store advances to the initial sequence of its pool, and an incompletely restored one is damaged.
@@ -442,6 +480,13 @@ public final class GroupState {
             member.setStoresVerified(false);
         }
         listener.handleShardChange(shard);
+    }
+
+    private boolean hasIncompleteClone(ShardState shard) {
+        return shard.phase.hasStore()
+                && shard.getStoreId().isClone()
+                && !replicas.hasReplica(
+                        shard.getStoreId(), shard.lostRanges.getLast().first() - 1);
     }
 
     /** Gives {@code shard} the replica of its store. A repaired one replaces a damaged one only once it has caught up. */

@@ -81,6 +81,9 @@ public final class UnusedStores {
                         .listProposedShardIds(data.member().getGroupId())
                         .contains(storeId.shardId())) {
             return false;
+        } else if (current == null && storeId.isClone()) {
+            // A split that does take effect clones its stores again. A restore creates them before the first entry.
+            return saved.index() > 0 && !data.state().getChildStores().isCloning(storeId);
         } else if (current == null) {
             // A recovered history does not know the shard, which belongs to another group.
             return saved.recoveries().stream()
