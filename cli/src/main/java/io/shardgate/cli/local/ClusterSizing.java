@@ -29,7 +29,10 @@ public record ClusterSizing(
     private static final long COORDINATOR_BYTES = 256 * MEBIBYTE;
     private static final long PREFERRED_SHARE_BYTES = 192 * MEBIBYTE;
     private static final long MAX_AUTOMATIC_SHARE_BYTES = GIBIBYTE;
-    private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 6;
+
+    /** Beyond this, the optimizing compilers would overload a new cluster; see journal/cold-start.md. */
+    private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 2;
+
     private static final int MAX_PROCESSES_PER_CORE = 32;
 
     /**

@@ -52,6 +52,15 @@ class ClusterSizingTest {
     }
 
     @Test
+    void omitsTheOptimizingCompilerBeyondTwoProcessesPerCore() {
+        Machine fourCores = new Machine(4, 16 * GIBIBYTE, 15 * GIBIBYTE);
+        Machine fiveCores = new Machine(5, 16 * GIBIBYTE, 15 * GIBIBYTE);
+        assertThat(DEFAULT_LAYOUT.listNodes()).hasSize(10);
+        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fourCores, null).isOversubscribed()).isTrue();
+        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fiveCores, null).isOversubscribed()).isFalse();
+    }
+
+    @Test
     void rejectsFleetOnSmallMachine() {
         assertThatThrownBy(() -> ClusterSizing.computeSizing(FLEET_LAYOUT, SMALL_MACHINE, null))
                 .hasMessageContainingAll("too small", "395 processes", "3.0 GiB");
