@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.SegmentName;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,17 +21,27 @@ public record ChainReader(ClusterArchive archive, ShardChain chain) {
 
     /** Requires a chain with a checkpoint. */
     public CheckpointName getCheckpointName() {
+        RestorePoint.ArchivedCheckpoint checkpoint = requireNonNull(chain.checkpoint());
         return new CheckpointName(
-                chain.shardId(),
+                ShardIds.getAncestorId(chain.shardId(), checkpoint.ancestorLevel()),
                 chain.firstSequence(),
-                requireNonNull(chain.checkpoint()).checkpointId());
+                checkpoint.checkpointId());
     }
 
     /** Returns the slices from {@code previousSequence} to the chain's end, or throws if a segment is missing. */
     public List<SegmentSlice> listSlices(long previousSequence) throws IOException {
         return previousSequence >= chain.sequence()
                 ? List.of()
-                : selectSlices(archive.listSegments(chain.shardId(), previousSequence), previousSequence);
+                : selectSlices(listSegments(previousSequence), previousSequence);
+    }
+
+    /** Includes the segments of the shard's ancestors, whose writes precede its own. */
+    public List<SegmentName> listSegments(long previousSequence) throws IOException {
+        List<SegmentName> segments = new ArrayList<>();
+        for (int shardId : ShardIds.streamPath(chain.shardId()).toArray()) {
+            segments.addAll(0, archive.listSegments(shardId, previousSequence));
+        }
+        return segments;
     }
 
     /** Like {@link #listSlices}, from {@code segments} that were listed earlier. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
 final class RouterConnection extends RespConnection {
-    private static final int POOL_PUSH_ELEMENT_COUNT = 2;
+    private static final int TOPOLOGY_PUSH_ELEMENT_COUNT = 2;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final CallDispatcher dispatcher;
@@ -138,7 +138,15 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName, "TRANSACTIONS");
+        sendCommand(
+                "MULTIPLEX",
+                "FRAGMENTS",
+                "DEADLINES",
+                "POOLS",
+                "CLIENT",
+                dispatcher.clientName,
+                "TRANSACTIONS",
+                "SPLITS");
     }
 
     @Override
@@ -154,9 +162,8 @@ final class RouterConnection extends RespConnection {
             dispatcher.handleHandshake(this, reply);
             isReady = true;
             return;
-        } else if (isPush && elementCount == POOL_PUSH_ELEMENT_COUNT) {
-            reply.skipValue();
-            dispatcher.handlePoolList(reply);
+        } else if (isPush && elementCount == TOPOLOGY_PUSH_ELEMENT_COUNT) {
+            dispatcher.handleTopologyPush(reply);
             return;
         }
         long callId = reply.readInteger();

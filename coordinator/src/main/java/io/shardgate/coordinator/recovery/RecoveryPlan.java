@@ -15,6 +15,7 @@ import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ShardIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,9 @@ final class RecoveryPlan {
             // The records of moves may be lost as well, so any group may have received a shard.
             state.getGroups().keySet().forEach(this::requireGroupState);
         }
-        state.getShards().forEach(this::planShard);
+        IntStream.range(0, state.createPoolTable().getRootCount())
+                .mapToObj(state::getShard)
+                .forEach(root -> planShard(root, root.getRoute()));
         keptShards.stream().filter(kept -> !kept.isUnchanged()).forEach(kept -> findAwaitedNodes(survey, kept));
     }
 
@@ -96,8 +100,8 @@ final class RecoveryPlan {
      */
     List<SequenceRange> listEarlierLostRanges(int shardId, long sequence) {
         return Stream.concat(
-                        Stream.of(state.recoveryRecords.listLostRanges(shardId)),
-                        streamViews(answers, shardId).map(ShardView::lostRanges))
+                        ShardIds.streamPath(shardId).mapToObj(state.recoveryRecords::listLostRanges),
+                        streamHistoryViews(answers, shardId).map(ShardView::lostRanges))
                 .map(ranges ->
                         ranges.stream().filter(range -> range.last() < sequence).toList())
                 .max(Comparator.comparingLong(
@@ -110,7 +114,7 @@ final class RecoveryPlan {
         return keptShards.stream()
                 .flatMap(kept -> Stream.ofNullable(kept.copy()))
                 .filter(copy -> {
-                    long loggedSequence = streamViews(primariesByGroupId.values(), copy.shardId())
+                    long loggedSequence = streamHistoryViews(primariesByGroupId.values(), copy.shardId())
                             .mapToLong(ShardView::sequence)
                             .max()
                             .orElse(-1);
@@ -152,7 +156,7 @@ final class RecoveryPlan {
         return Stream.of(
                         Stream.of(state.getShard(shardId).getSequence()),
                         listEarlierLostRanges(shardId, Long.MAX_VALUE).stream().map(SequenceRange::last),
-                        streamViews(answers, shardId).map(ShardView::sequence),
+                        streamHistoryViews(answers, shardId).map(ShardView::sequence),
                         answers.stream()
                                 .flatMap(answer -> answer.listStores(shardId).stream())
                                 .map(StoreView::sequence))
@@ -160,14 +164,20 @@ final class RecoveryPlan {
                 .reduce(0L, Math::max);
     }
 
-    private void planShard(Shard shard) {
+    /** {@code knownRoute} is that of the map, or a later one that follows from the split of the parent. */
+    private void planShard(Shard shard, ShardRoute knownRoute) {
         List<Answer> reporters = primariesByGroupId.values().stream()
                 .filter(answer -> isRouteCredible(shard, answer))
                 .toList();
         ShardRoute route = streamViews(reporters, shard.id)
                 .map(ShardView::route)
-                .reduce(shard.getRoute(), (newest, other) -> other.generation() > newest.generation() ? other : newest);
+                .reduce(knownRoute, RecoveryPlan::selectNewerRoute);
         if (route.generation() == 0) {
+            return;
+        }
+        Optional<ShardRoute> splitRoute = findSplitRoute(shard, route);
+        if (splitRoute.isPresent()) {
+            planChildren(splitRoute.get());
             return;
         }
         routesByShardId.put(shard.id, route);
@@ -225,6 +235,42 @@ final class RecoveryPlan {
                                         >= view.route().generation()));
     }
 
+    /** A split stands if the map or any node shows it. Otherwise the parent continues, above the generation of its lost children. */
+    private Optional<ShardRoute> findSplitRoute(Shard shard, ShardRoute route) {
+        return Stream.concat(
+                        Stream.of(shard.getRoute(), route).filter(ShardRoute::isSplit),
+                        streamViews(answers, shard.id)
+                                .map(ShardView::route)
+                                .filter(shown -> route.groupId() == group.id && shown.equals(route.createSplitRoute())))
+                .findFirst();
+    }
+
+    private void planChildren(ShardRoute splitRoute) {
+        routesByShardId.put(splitRoute.shardId(), splitRoute);
+        // Rebuilt metadata may know the split from one child only. The other then has the owner that the kept log
+        // names.
+        ShardRoute origin = splitRoute.groupId() >= 0
+                ? splitRoute
+                : streamHistoryViews(primariesByGroupId.values(), splitRoute.shardId())
+                        .map(ShardView::route)
+                        .reduce(RecoveryPlan::selectNewerRoute)
+                        .filter(route -> route.groupId() == group.id)
+                        .orElse(splitRoute);
+        for (int childId : ShardIds.listChildIds(splitRoute.shardId())) {
+            Shard child = state.getShard(childId);
+            planShard(
+                    child,
+                    origin.groupId() < 0
+                            ? child.getRoute()
+                            : selectNewerRoute(
+                                    child.getRoute(), new ShardRoute(childId, origin.generation(), origin.groupId())));
+        }
+    }
+
+    private static ShardRoute selectNewerRoute(ShardRoute newest, ShardRoute other) {
+        return other.generation() > newest.generation() ? other : newest;
+    }
+
     private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {
         int shardId = kept.route().shardId();
         ShardCopy copy = kept.copy();
@@ -253,7 +299,7 @@ final class RecoveryPlan {
                     && node.getRefusalReason().isEmpty()
                     && !group.getMembership().hasMember(node.getId())
                     && storedShardIds != null
-                    && storedShardIds.contains(shardId)) {
+                    && storedShardIds.stream().anyMatch(storedId -> ShardIds.containsShard(storedId, shardId))) {
                 nodeWaitReasons.add(node.getId() + " has a store of shard " + shardId + ", and must join its group");
             }
         }
@@ -364,5 +410,10 @@ final class RecoveryPlan {
 
     private static Stream<ShardView> streamViews(Collection<Answer> answers, int shardId) {
         return answers.stream().flatMap(answer -> Stream.ofNullable(answer.findView(shardId)));
+    }
+
+    /** Includes the views of the shard's ancestors. */
+    private static Stream<ShardView> streamHistoryViews(Collection<Answer> answers, int shardId) {
+        return ShardIds.streamPath(shardId).boxed().flatMap(id -> streamViews(answers, id));
     }
 }

@@ -103,21 +103,19 @@ final class CommandBatcher {
             List<byte[]> replies = result.isError() ? List.of(result.reply()) : RespValues.splitArray(result.reply());
             if (first.session != null
                     && replies.stream()
-                            .anyMatch(
-                                    reply -> SessionReplies.revealsNewerState(first.session, shardId, result, reply))) {
+                            .anyMatch(reply -> SessionReplies.revealsNewerState(first.session, result, reply))) {
                 router.announceFloor(
-                        shardId, result.sequence(), () -> completeBatch(batch, shardId, exec, result, replies));
+                        result.shardId(), result.sequence(), () -> completeBatch(batch, exec, result, replies));
             } else {
-                completeBatch(batch, shardId, exec, result, replies);
+                completeBatch(batch, exec, result, replies);
             }
         });
     }
 
-    private void completeBatch(
-            List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result, List<byte[]> replies) {
+    private void completeBatch(List<PendingCommand> batch, DataCommand exec, CallResult result, List<byte[]> replies) {
         if (result.isError()) {
             batch.forEach(pending -> pipeline.failCommand(
-                    pending, result, SessionReplies.appendToken(pending.session, shardId, result, result.reply())));
+                    pending, result, SessionReplies.appendToken(pending.session, result, result.reply())));
             return;
         }
         if (!exec.isWrite()) {
@@ -129,12 +127,9 @@ final class CommandBatcher {
             SessionOptions session = pending.session;
             byte[] prefix = session == null || reply[0] == '-'
                     ? null
-                    : SessionReplies.encodeTokenPrefix(
-                            session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
+                    : SessionReplies.encodeTokenPrefix(session.token(), new CallResult[] {result});
             pipeline.completeCommand(
-                    pending,
-                    prefix,
-                    reply[0] == '-' ? SessionReplies.appendToken(session, shardId, result, reply) : reply);
+                    pending, prefix, reply[0] == '-' ? SessionReplies.appendToken(session, result, reply) : reply);
         }
     }
 

@@ -46,7 +46,7 @@ final class ReadTransaction {
     private void validateReads(List<CallResult> reads) {
         readParts(partIndex -> createValidation(partIndex, reads.get(partIndex).sequence()), validations -> {
             if (validations.stream().allMatch(result -> Arrays.equals(result.reply(), RespValues.EMPTY_ARRAY))) {
-                completeTransaction(reads, validations.getFirst().sequence());
+                completeTransaction(reads, validations.getFirst());
             } else {
                 attempts.scheduleRetry(false, this::startAttempt);
             }
@@ -94,17 +94,19 @@ final class ReadTransaction {
                         plan.getKey(partIndex), outcome.attempt().attemptId(), receiver),
                 releases -> {
                     if (releases.stream().allMatch(result -> PartResults.hasInteger(result, CommitCommands.RESOLVED))) {
-                        completeTransaction(outcome.votes(), releases.getFirst().sequence());
+                        completeTransaction(outcome.votes(), releases.getFirst());
                     } else {
                         attempts.scheduleRetry(true, this::startAttempt);
                     }
                 });
     }
 
-    private void completeTransaction(List<CallResult> results, long homeSequence) {
+    private void completeTransaction(List<CallResult> results, CallResult homeResult) {
         List<byte[]> replies = results.stream().map(CallResult::reply).toList();
 
         byte[] reply = TransactionReplies.mergeReplies(plan.partIndexes(), replies);
-        callback.accept(new CallResult(CallResult.Status.EXECUTED, reply, homeSequence).asTransactionResult());
+        callback.accept(
+                new CallResult(CallResult.Status.EXECUTED, reply, homeResult.sequence(), 0, homeResult.shardId())
+                        .asTransactionResult());
     }
 }

@@ -6,6 +6,7 @@ import io.shardgate.core.codec.Varints;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.ShardIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,8 +62,9 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
         return isRestartSkip(payload) ? ByteBuffer.wrap(payload).getLong(HEADER_BYTES + 1) : readSequence(payload) - 1;
     }
 
+    /** The history of a shard includes the writes of its ancestors. */
     public static boolean isWriteOf(int shardId, byte[] payload) {
-        return isWrite(payload) && readShardId(payload) == shardId;
+        return isWrite(payload) && ShardIds.containsShard(readShardId(payload), shardId);
     }
 
     public static ShardWrite decodePayload(byte[] payload) {

@@ -7,10 +7,12 @@ import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.CheckpointExport;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +83,7 @@ final class StoreExports {
 
     private void startExport(Peer requester, Export export) {
         StoreRequest request = export.request;
-        ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
+        ShardReplica replica = findSource(request);
         if (replica == null
                 || replica.getCommittedSequence() < request.minSequence()
                 || !hasRequestedHistory(request)) {
@@ -95,6 +97,23 @@ final class StoreExports {
             }
             requester.sendMessage(export.createReply());
         });
+    }
+
+    /** A forced recovery may continue a child from the store of an ancestor, and a parent from its clone. */
+    private @Nullable ShardReplica findSource(StoreRequest request) {
+        ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
+        if (request.recoveryTerm() != StoreRequest.ANY_HISTORY
+                || (replica != null && replica.getCommittedSequence() >= request.minSequence())) {
+            return replica;
+        }
+        int parentId = ShardIds.getParentId(request.shardId());
+        return data.replicas().listReplicas().stream()
+                .filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)
+                        || (data.state().getChildStores().isCopyOfParent(other)
+                                && ShardIds.containsShard(
+                                        ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
+                .max(Comparator.comparingLong(ShardReplica::getCommittedSequence))
+                .orElse(null);
     }
 
     /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
