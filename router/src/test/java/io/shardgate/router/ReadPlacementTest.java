@@ -108,7 +108,7 @@ class ReadPlacementTest {
 
     @Test
     void refusesExcessReadsAtOnceAndRecoversAtOnce() {
-        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, 0, null, false, false, 1_000, 8));
+        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, 0, null, false, false, 1_000, 8, false));
         for (int i = 0; i < 100; i++) {
             fixture.submitCommand("GET b");
         }

@@ -219,7 +219,7 @@ class WriteRoutingTest {
 
     @Test
     void limitsCallsOfAStalledGroupAndAdmitsWritesBeforeReads() {
-        var limited = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, 0, null, false, false, 32, 100));
+        var limited = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, 0, null, false, false, 32, 100, false));
         for (int i = 0; i < 5; i++) {
             limited.submitCommand("GET b");
         }

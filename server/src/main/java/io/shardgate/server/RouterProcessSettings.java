@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param eventLoopCount the number of threads, each with its own clients and its own connections to storage nodes
  * @param orderedTimeout zero if commands outside {@code CALL} wait for their results
  * @param arePlainIncrementsAllowed see {@link RouterSettings}
+ * @param arePrimaryReadsPreferred see {@link RouterSettings#withPrimaryReads}
  */
 public record RouterProcessSettings(
         ProcessSettings process,
@@ -18,7 +19,8 @@ public record RouterProcessSettings(
         Duration requestTimeout,
         Duration orderedTimeout,
         boolean isFaultInjectionEnabled,
-        boolean arePlainIncrementsAllowed) {
+        boolean arePlainIncrementsAllowed,
+ boolean arePrimaryReadsPreferred) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
             Duration.ofMillis(RouterSettings.DEFAULT_REQUEST_TIMEOUT_MILLIS);
 
@@ -44,7 +46,7 @@ public record RouterProcessSettings(
 
     public RouterProcessSettings(
             ProcessSettings process, int eventLoopCount, Duration requestTimeout, boolean isFaultInjectionEnabled) {
-        this(process, eventLoopCount, requestTimeout, Duration.ZERO, isFaultInjectionEnabled, false);
+        this(process, eventLoopCount, requestTimeout, Duration.ZERO, isFaultInjectionEnabled, false, false);
     }
 
     RouterSettings createRouterSettings() {
@@ -55,6 +57,6 @@ public record RouterProcessSettings(
                         password == null ? null : password.getText(),
                         isFaultInjectionEnabled,
                         arePlainIncrementsAllowed)
-                .withOrderedTimeout(orderedTimeout.toMillis());
+                .withOrderedTimeout(orderedTimeout.toMillis()).withPrimaryReads(arePrimaryReadsPreferred);
     }
 }

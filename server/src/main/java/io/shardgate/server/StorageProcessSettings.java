@@ -11,26 +11,33 @@ public record StorageProcessSettings(
         Path dataDirectory,
         Duration requestIdRetention,
         boolean isFaultInjectionEnabled,
-        ScrubSettings scrub) {
+        ScrubSettings scrub,
+ Duration thirdCopyInterval) {
     public static final Duration DEFAULT_REQUEST_ID_RETENTION = Duration.ofHours(1);
 
     private static final long MEBIBYTE = 1L << 20;
     private static final long GIBIBYTE = 1L << 30;
     private static final long MIN_ROW_CACHE_BYTES = 48 * MEBIBYTE;
 
+    /** Well below the lag at which routers avoid a follower. */
+    private static final Duration MAX_THIRD_COPY_INTERVAL = Duration.ofMillis(30);
+
     public StorageProcessSettings {
         if (requestIdRetention.toMillis() <= 0) {
             throw new IllegalArgumentException(
                     "requestIdRetention=" + requestIdRetention.toMillis() + " ms must be at least 1 ms");
         }
+        if (thirdCopyInterval.isNegative() || thirdCopyInterval.compareTo(MAX_THIRD_COPY_INTERVAL) > 0) {
+            throw new IllegalArgumentException("thirdCopyInterval=" + thirdCopyInterval.toMillis() + " ms must be from 0 to " + MAX_THIRD_COPY_INTERVAL.toMillis() + " ms");
+        }
         process.requireClusterSecretUnlessLoopback();
         process.requireSpecificAdvertisedHost();
     }
 
-    /** Uses the default schedule of the scrub. */
+    /** Uses the default schedule of the scrub, and no batching of the third copy. */
     public StorageProcessSettings(
             ProcessSettings process, Path dataDirectory, Duration requestIdRetention, boolean isFaultInjectionEnabled) {
-        this(process, dataDirectory, requestIdRetention, isFaultInjectionEnabled, ScrubSettings.DEFAULT);
+        this(process, dataDirectory, requestIdRetention, isFaultInjectionEnabled, ScrubSettings.DEFAULT, Duration.ZERO);
     }
 
     /** Returns the heap that a storage node with {@code memoryBytes} plans for. Its records are cached off the heap. */
@@ -60,7 +67,8 @@ public record StorageProcessSettings(
                 logCacheBytes,
                 retainedLogBytes,
                 pinnedLogBytes,
-                scrub);
+                scrub,
+ thirdCopyInterval.toNanos());
     }
 
     /** Returns the native memory of RocksDB's block cache and memtables. */

@@ -57,7 +57,7 @@ final class LostCpuMeter {
                 System.nanoTime(),
                 Long.parseLong(thread[0]),
                 Long.parseLong(thread[1]),
-                ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
+                SystemBeanHolder.SYSTEM.getProcessCpuTime(),
                 Long.parseLong(host[1]) + Long.parseLong(host[2]) + Long.parseLong(host[3]),
                 Long.parseLong(host[8]));
     }
@@ -66,5 +66,10 @@ final class LostCpuMeter {
         try (BufferedReader reader = Files.newBufferedReader(path)) {
             return reader.readLine().split(" +", -1);
         }
+    }
+
+    /** Looks the bean up once, at its first use. A lookup costs a quarter of a sample. */
+    private static final class SystemBeanHolder {
+        static final OperatingSystemMXBean SYSTEM = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     }
 }

@@ -33,6 +33,11 @@ public final class RouterOptions {
                     + " after a lost connection then applies it twice.")
     boolean arePlainIncrementsAllowed;
 
+    @Option(
+            names = "--prefer-primary-reads",
+            description = "Send reads to a primary while it has spare capacity, to save CPU time. Followers serve the rest.")
+    boolean arePrimaryReadsPreferred;
+
     public RouterProcessSettings createSettings(
             ProcessSettings process, ProcessResources resources, CommonServerOptions commonOptions) {
         return new RouterProcessSettings(
@@ -41,6 +46,7 @@ public final class RouterOptions {
                 requestTimeout,
                 orderedTimeout,
                 commonOptions.isFaultInjectionEnabled,
-                arePlainIncrementsAllowed);
+                arePlainIncrementsAllowed,
+ arePrimaryReadsPreferred);
     }
 }

@@ -29,6 +29,12 @@ public final class StorageOptions {
             description = "Bytes per second that a scrub reads. Default: 8MiB.")
     long scrubBytesPerSecond = ScrubSettings.DEFAULT.bytesPerSecond();
 
+    @Option(
+            names = "--third-copy-interval",
+            paramLabel = "DURATION",
+            description = "Send the log to the second follower in batches at this interval, to save CPU time. Default: 0s.")
+    Duration thirdCopyInterval = Duration.ZERO;
+
     public StorageProcessSettings createSettings(
             ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions) {
         return new StorageProcessSettings(
@@ -36,6 +42,7 @@ public final class StorageOptions {
                 dataDirectory,
                 requestIdRetention,
                 commonOptions.isFaultInjectionEnabled,
-                new ScrubSettings(scrubInterval.toMillis(), scrubBytesPerSecond));
+                new ScrubSettings(scrubInterval.toMillis(), scrubBytesPerSecond),
+ thirdCopyInterval);
     }
 }

@@ -34,6 +34,10 @@ final class ReadPlacement {
 
     private static final int MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT = 80;
     private static final int MAX_NEAR_PRIMARY_UTILIZATION_PERCENT = 60;
+    private static final int MAX_PREFERRED_PRIMARY_UTILIZATION_PERCENT = 70;
+
+    /** Bounds the reads that wait for a primary with a slow disk or a paused process. */
+    private static final int MAX_PREFERRED_PRIMARY_EXCESS_READ_COUNT = 32;
 
     /** A busy near primary still gets one read in this many, whose reply refreshes its utilization. */
     private static final int READS_PER_PRIMARY_SAMPLE = 128;
@@ -179,12 +183,13 @@ final class ReadPlacement {
                 : selectByLoad(first, second);
     }
 
-    /** A primary takes a follower's read only to save a round trip to another region, and only while it has spare capacity. */
+    /** A primary takes a follower's read only while it has spare capacity, and by default only to save a round trip to another region. */
     private Node preferNearPrimary(Node follower, Node primary, RoutedRequest request, long nowNanos) {
-        boolean isPreferred = follower.distance == Distance.OTHER_REGION
+        boolean isConfigured = settings.arePrimaryReadsPreferred() && primary.readCount <= follower.readCount + MAX_PREFERRED_PRIMARY_EXCESS_READ_COUNT;
+        boolean isPreferred = (isConfigured || follower.distance == Distance.OTHER_REGION)
                 && primary.distance != Distance.OTHER_REGION
                 && checkUsable(primary, request, nowNanos)
-                && (drawPreference(primary, MAX_NEAR_PRIMARY_UTILIZATION_PERCENT)
+                && (drawPreference(primary, isConfigured ? MAX_PREFERRED_PRIMARY_UTILIZATION_PERCENT : MAX_NEAR_PRIMARY_UTILIZATION_PERCENT)
                         || random.nextInt(READS_PER_PRIMARY_SAMPLE) == 0);
         return isPreferred ? primary : follower;
     }

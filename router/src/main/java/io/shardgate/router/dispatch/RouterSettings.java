@@ -25,7 +25,8 @@ public record RouterSettings(
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed,
         int maxRequestCount,
-        int maxReadsPerNode) {
+        int maxReadsPerNode,
+ boolean arePrimaryReadsPreferred) {
     public static final long DEFAULT_REQUEST_TIMEOUT_MILLIS =
             TimeUnit.NANOSECONDS.toMillis(AdmissionLimits.REQUEST_TIMEOUT_NANOS);
     public static final int DEFAULT_MAX_REQUEST_COUNT = 4 * AdmissionLimits.MAX_QUEUE_LENGTH;
@@ -63,7 +64,8 @@ public record RouterSettings(
                 isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
                 DEFAULT_MAX_REQUEST_COUNT,
-                DEFAULT_MAX_READS_PER_NODE);
+                DEFAULT_MAX_READS_PER_NODE,
+ false);
     }
 
     public static RouterSettings createDefault(List<String> coordinatorAddresses) {
@@ -79,7 +81,8 @@ public record RouterSettings(
                 isFaultInjectionEnabled,
                 true,
                 maxRequestCount,
-                maxReadsPerNode);
+                maxReadsPerNode,
+ arePrimaryReadsPreferred);
     }
 
     /**
@@ -95,7 +98,16 @@ public record RouterSettings(
                 isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
                 maxRequestCount,
-                maxReadsPerNode);
+                maxReadsPerNode,
+ arePrimaryReadsPreferred);
+    }
+
+    /**
+     * Reads on a primary share the wake-ups of its writes, which saves CPU time below saturation. It is off by default, because reads
+     * then wait for a paused primary. Set it if CPU time or median latency matters more; see journal/third-copy-batching.md.
+     */
+    public RouterSettings withPrimaryReads(boolean arePreferred) {
+        return new RouterSettings(coordinatorAddresses, requestTimeoutMillis, orderedTimeoutMillis, clientPassword, isFaultInjectionEnabled, arePlainIncrementsAllowed, maxRequestCount, maxReadsPerNode, arePreferred);
     }
 
     public boolean hasOrderedTimeout() {

@@ -57,7 +57,7 @@ class BackpressureTest {
     @Test
     void queuesTheCommandsAboveTheRequestLimit() {
         var limited = new RouterFixture(
-                new RouterSettings(RouterFixture.COORDINATORS, 1_500, 0, null, false, false, 32, 100));
+                new RouterSettings(RouterFixture.COORDINATORS, 1_500, 0, null, false, false, 32, 100, false));
         List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(limited.router))
                 .limit(50)
                 .toList();

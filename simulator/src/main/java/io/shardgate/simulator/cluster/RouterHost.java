@@ -30,6 +30,11 @@ public final class RouterHost extends Host {
         settings = settings.withOrderedTimeout(timeoutMillis);
     }
 
+    /** Applies from the next start. */
+    public void preferPrimaryReads() {
+        settings = settings.withPrimaryReads(true);
+    }
+
     public boolean hasOrderedTimeout() {
         return settings.hasOrderedTimeout();
     }

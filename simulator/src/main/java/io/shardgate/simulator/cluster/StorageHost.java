@@ -30,6 +30,7 @@ public final class StorageHost extends DiskHost {
 
     private final int groupId;
     private final SimulatedCluster cluster;
+    private long thirdCopyIntervalNanos;
 
     StorageHost(SimulatedCluster cluster, int groupId, String nodeId) {
         super(cluster.getNetwork(), nodeId, cluster.getSettings().disk(), cluster.diskObservers);
@@ -50,7 +51,13 @@ public final class StorageHost extends DiskHost {
                 limits.logCacheBytes(),
                 limits.retainedLogBytes(),
                 limits.pinnedLogBytes(),
-                limits.scrub());
+                limits.scrub(),
+ thirdCopyIntervalNanos);
+    }
+
+    /** Applies from the next start. */
+    public void setThirdCopyIntervalNanos(long intervalNanos) {
+        thirdCopyIntervalNanos = intervalNanos;
     }
 
     @Override

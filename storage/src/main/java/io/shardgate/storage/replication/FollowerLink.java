@@ -164,6 +164,21 @@ final class FollowerLink {
         return window.getLastLagNanos();
     }
 
+    boolean hasUnsentEntryOrProbe() {
+        return nextIndex <= log.getSubmittedIndex() || pendingProbeId != 0;
+    }
+
+    /** Returns whether an append is pending that the follower has not requested, and the last one is younger than {@code intervalNanos}. */
+    boolean canDelayAppend(long intervalNanos) {
+        return (hasUnsentEntryOrProbe() || hasNewCommit())
+                && context.getNanoTime() - sentNanos < intervalNanos
+                && pendingReadBatchId == 0
+                && !hasNewRoles()
+                && isStreaming()
+                && isVerified()
+                && log.isCached(nextIndex);
+    }
+
     void requestProbe(long probeId) {
         pendingProbeId = probeId;
     }
@@ -232,10 +247,7 @@ final class FollowerLink {
                 readFromDisk();
             }
         }
-        boolean hasNewCommit = snapshot == null && sentCommitIndex < Math.min(getCommitIndex(), nextIndex - 1);
-        boolean hasNewRoles = sentRoleVersion != primary.getRoute().roleVersion()
-                || sentAsyncFollowerLagging != primary.isAsyncFollowerLagging();
-        if ((hasNewCommit || hasNewRoles || pendingProbeId != 0) && !isDisconnected && peer.isWritable()) {
+        if ((hasNewCommit() || hasNewRoles() || pendingProbeId != 0) && !isDisconnected && peer.isWritable()) {
             sendAppend(List.of());
         }
         if (pendingReadBatchId != 0 && primary.isServing()) {
@@ -259,6 +271,15 @@ final class FollowerLink {
         confirmedProbeId = 0;
         isVerified = false;
         window.clearBatches();
+    }
+
+    private boolean hasNewCommit() {
+        return snapshot == null && sentCommitIndex < Math.min(getCommitIndex(), nextIndex - 1);
+    }
+
+    private boolean hasNewRoles() {
+        return sentRoleVersion != primary.getRoute().roleVersion()
+                || sentAsyncFollowerLagging != primary.isAsyncFollowerLagging();
     }
 
     private boolean isWindowOpen() {

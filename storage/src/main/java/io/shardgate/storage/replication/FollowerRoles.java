@@ -61,6 +61,14 @@ final class FollowerRoles {
         return route;
     }
 
+    FollowerLink getSyncLink() {
+        return syncLink;
+    }
+
+    FollowerLink getAsyncLink() {
+        return asyncLink;
+    }
+
     boolean isAsyncFollowerLagging() {
         return isAsyncFollowerLagging;
     }

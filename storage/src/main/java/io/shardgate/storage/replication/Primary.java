@@ -66,6 +66,7 @@ public final class Primary implements Role {
     private final List<FollowerLink> links;
     private final CommitSet commitSet;
     private final FollowerRoles followerRoles;
+    private final AppendBatcher appendBatcher;
 
     /** The index of the term's first entry. */
     private long termBeginIndex = Long.MAX_VALUE;
@@ -82,6 +83,7 @@ public final class Primary implements Role {
     private long commitProgressNanos;
     private long contactNanos;
     private long requestedProbeId;
+    private long probeRequestNanos;
     private long confirmedProbeId;
 
     private int appendedFormatLevel;
@@ -114,6 +116,7 @@ public final class Primary implements Role {
         this.firstLink = links.get(0);
         this.secondLink = links.get(1);
         this.followerRoles = new FollowerRoles(context, data.member(), commitSet, firstLink, secondLink);
+        this.appendBatcher = new AppendBatcher(context, log, commitSet, followerRoles);
         contactNanos = context.getNanoTime();
         commitProgressNanos = contactNanos;
     }
@@ -276,6 +279,7 @@ public final class Primary implements Role {
      */
     public void suspendSubmission() {
         isSubmissionSuspended = true;
+        appendBatcher.suspendBatching();
         tasks.scheduleTask(SUSPENSION_NANOS, () -> {
             isSubmissionSuspended = false;
             flushTask.deferRun();
@@ -302,12 +306,14 @@ public final class Primary implements Role {
     /** Submits the next batch without waiting for the commit of the previous one. */
     public void expediteFlush() {
         isFlushUrgent = true;
+        appendBatcher.suspendBatching();
         flushTask.deferRun();
     }
 
     @Override
     public void requestReadIndex(long batchId) {
         requestedProbeId = batchId;
+        probeRequestNanos = context.getNanoTime();
         links.forEach(link -> link.requestProbe(batchId));
         flushTask.deferRun();
     }
@@ -410,17 +416,35 @@ public final class Primary implements Role {
             log.submitBatch();
             unsubmittedBytes = 0;
             commitLatency.recordSubmission(log.getLastIndex(), context.getNanoTime());
-            lagCheckTask.scheduleRun(LAG_CHECK_INTERVAL_NANOS);
+            scheduleLagCheck();
         }
         isFlushUrgent = false;
-        firstLink.flushEntries();
-        secondLink.flushEntries();
+        flushLinks();
         log.setNeededIndex(Math.min(firstLink.getUnsentIndex(), secondLink.getUnsentIndex()));
         long probeId = Math.max(getCountedProbeId(firstLink), getCountedProbeId(secondLink));
         if (probeId > confirmedProbeId && probeId == requestedProbeId && (isServing() || inheritedEntries != null)) {
             confirmedProbeId = probeId;
             listener.handleReadIndex(probeId, state.getCommitIndex());
         }
+    }
+
+    private void flushLinks() {
+        if (!appendBatcher.isEnabled()) {
+            firstLink.flushEntries();
+            secondLink.flushEntries();
+            return;
+        }
+        if (uncommittedBytes >= FULL_BATCH_BYTES) {
+            appendBatcher.suspendBatching();
+        }
+        if (appendBatcher.flushLinks(confirmedProbeId < requestedProbeId ? context.getNanoTime() - probeRequestNanos : 0)) {
+            scheduleLagCheck();
+        }
+    }
+
+    /** Delayed appends share this timer, because each timer costs a wake-up. */
+    private void scheduleLagCheck() {
+        lagCheckTask.scheduleRun(appendBatcher.isEnabled() ? AppendBatcher.CHECK_INTERVAL_NANOS : LAG_CHECK_INTERVAL_NANOS);
     }
 
     private long getCountedProbeId(FollowerLink link) {
@@ -461,8 +485,11 @@ public final class Primary implements Role {
             flushTask.deferRun();
             listener.handleRoleChange();
         }
+        if (appendBatcher.isEnabled()) {
+            flushTask.deferRun();
+        }
         if (followerRoles.isSwapPossible()) {
-            lagCheckTask.scheduleRun(LAG_CHECK_INTERVAL_NANOS);
+            scheduleLagCheck();
         }
     }
 

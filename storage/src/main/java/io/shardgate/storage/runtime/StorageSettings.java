@@ -12,6 +12,9 @@ import java.util.List;
  * @param logCacheBytes committed entries kept in memory, and the limit of unacknowledged entries for each follower
  * @param retainedLogBytes upper limit of the log that no member or move needs; LogBudget lowers it on a small volume
  * @param pinnedLogBytes upper limit of the log that a move or a lagging follower may retain
+ * @param thirdCopyIntervalNanos the interval between a primary's appends to its asynchronous follower. Batching them saves CPU time below
+ *     saturation. The default is 0, because a stall of the other follower then delays no commit. Set it if CPU time matters more than
+ *     5 ms after such a stall; see journal/third-copy-batching.md
  */
 public record StorageSettings(
         String nodeId,
@@ -24,7 +27,8 @@ public record StorageSettings(
         long logCacheBytes,
         long retainedLogBytes,
         long pinnedLogBytes,
-        ScrubSettings scrub) {
+        ScrubSettings scrub,
+ long thirdCopyIntervalNanos) {
     /**
      * Returns the size of a request and its rows from which a write runs on a worker thread. Only a simulation has a log
      * cache that is small enough to lower it.
