@@ -7,6 +7,7 @@ import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
+import io.shardgate.router.dispatch.RouterSettings;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class NearReadTest {
     private static final Location OTHER_ZONE = new Location("eu", "b");
     private static final Location OTHER_REGION = new Location("us", "a");
 
-    private final RouterFixture fixture = new RouterFixture();
+    private RouterFixture fixture = new RouterFixture();
 
     @Test
     void prefersTheFollowerInItsZoneLessAsItsUtilizationRises() {
@@ -54,6 +55,35 @@ class NearReadTest {
         assertThat(runReads("a0", 30)).containsOnlyKeys("a0");
         assertThat(runReads("a0", 60).get("a0")).isBetween(2, 25);
         assertThat(runReads("a0", 0).get("a0")).isGreaterThan(500);
+    }
+
+    @Test
+    void preferredPrimaryGivesItsReadsToFollowersWhileItIsBusy() {
+        preferPrimaryReads();
+        assertThat(runReads("a0", 40)).containsOnlyKeys("a0");
+        assertThat(runReads("a0", 70).get("a0")).isBetween(2, 25);
+        assertThat(runReads("a0", 0).get("a0")).isGreaterThan(500);
+    }
+
+    @Test
+    void limitsTheQueueOfAPreferredPrimaryThatDoesNotAnswer() {
+        preferPrimaryReads();
+        for (int index = 0; index < 33; index++) {
+            fixture.submitCommand("GET b");
+            assertThat(fixture.takeOnlyRequest().address()).isEqualTo("a0");
+        }
+        assertThat(runReads("a0", 0)).containsOnlyKeys("a1", "a2");
+    }
+
+    @Test
+    void doesNotPreferAPrimaryInAnotherRegion() {
+        preferPrimaryReads();
+        setLocations(OTHER_REGION, OTHER_ZONE, OTHER_ZONE);
+        assertThat(runReads("a0", 0)).containsOnlyKeys("a1", "a2");
+    }
+
+    private void preferPrimaryReads() {
+        fixture = new RouterFixture(RouterSettings.createDefault(RouterFixture.COORDINATORS).withPrimaryReads(true));
     }
 
     private void setLocations(Location primary, Location syncFollower, Location asyncFollower) {

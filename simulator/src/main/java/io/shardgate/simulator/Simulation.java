@@ -80,6 +80,10 @@ public final class Simulation {
         return Math.floorMod(seed, 3) == 1;
     }
 
+    private static boolean hasThirdCopyBatching(long seed) {
+        return Math.floorMod(seed, 7) == 5;
+    }
+
     static boolean hasTrades(long seed) {
         return Math.floorMod(seed, 4) < 2;
     }
@@ -100,6 +104,11 @@ public final class Simulation {
         context.writeTrace(() -> cluster.getSettings() + " recordLifetime=" + cluster.getRecordLifetime());
         if (random.nextBoolean(0.4)) {
             cluster.getRouters().getLast().setOrderedTimeout(random.nextLogUniform(100, 1_500));
+        }
+        if (hasThirdCopyBatching(seed)) {
+            long intervalNanos = random.nextLogUniform(1, 30) * 1_000_000;
+            cluster.listStorageHosts().forEach(host -> host.setThirdCopyIntervalNanos(intervalNanos));
+            cluster.getRouters().getFirst().preferPrimaryReads();
         }
         Checkers checkers = Checkers.attachTo(cluster);
         cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));

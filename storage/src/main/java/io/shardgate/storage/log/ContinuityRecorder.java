@@ -1,5 +1,9 @@
 package io.shardgate.storage.log;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.shardgate.core.codec.DirectFields;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.disk.Disk;
@@ -19,11 +23,12 @@ import org.slf4j.LoggerFactory;
 public final class ContinuityRecorder {
     private static final Logger LOGGER = LoggerFactory.getLogger(ContinuityRecorder.class);
     private static final RecordCodec<ContinuityRecord> CODEC = new RecordCodec<>(ContinuityRecord.class);
+    private static final int MAX_RECORD_BYTES = 128;
     private static final LogPosition LOG_START = new LogPosition(0, 0);
     private static final ContinuityRecord EMPTY_RECORD = new ContinuityRecord(0, 0, 0, LOG_START, LOG_START);
 
     /** @param missingLogEnd the last entry that an earlier start has found missing */
-    private record ContinuityRecord(
+    record ContinuityRecord(
             @Tag(1) long clusterId,
             @Tag(2) long continuityId,
             @Tag(3) long term,
@@ -109,6 +114,24 @@ public final class ContinuityRecorder {
 
     private Runnable prepareWrite(ContinuityRecord changed) {
         long currentDiskId = diskId;
-        return () -> disk.writeContinuityRecord(currentDiskId, CODEC.encodeRecord(changed));
+        return () -> disk.writeContinuityRecord(currentDiskId, encodeRecord(changed));
+    }
+
+    /** Writes the bytes of {@link #CODEC} without its reflection, because every log sync writes a record. */
+    static byte[] encodeRecord(ContinuityRecord value) {
+        ByteBuf output = Unpooled.wrappedBuffer(new byte[MAX_RECORD_BYTES]).clear();
+        DirectFields.writeLong(output, 1, value.clusterId());
+        DirectFields.writeLong(output, 2, value.continuityId());
+        DirectFields.writeLong(output, 3, value.term());
+        writePosition(output, 4, value.logEnd());
+        writePosition(output, 5, value.missingLogEnd());
+        return ByteBufUtil.getBytes(output);
+    }
+
+    private static void writePosition(ByteBuf output, int tag, LogPosition position) {
+        DirectFields.writeStart(output, tag);
+        DirectFields.writeLong(output, 1, position.term());
+        DirectFields.writeLong(output, 2, position.index());
+        DirectFields.writeEnd(output, tag);
     }
 }

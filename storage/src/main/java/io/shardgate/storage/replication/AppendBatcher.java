@@ -14,6 +14,7 @@ final class AppendBatcher {
     static final long CHECK_INTERVAL_NANOS = 3 * MILLISECOND;
 
     private static final long ACK_TIMEOUT_NANOS = 2 * MILLISECOND;
+    private static final long SUSPENSION_NANOS = 5 * MILLISECOND;
 
     private final NodeContext context;
     private final ReplicatedLog log;
@@ -35,9 +36,9 @@ final class AppendBatcher {
         return intervalNanos > 0;
     }
 
-    /** Delays no append during the next interval. */
+    /** Delays no append for {@link #SUSPENSION_NANOS}. */
     void suspendBatching() {
-        suspensionEndNanos = context.getNanoTime() + intervalNanos;
+        suspensionEndNanos = context.getNanoTime() + SUSPENSION_NANOS;
     }
 
     /**
