@@ -3,8 +3,6 @@ package io.shardgate.commands.execution;
 import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.Keyspace;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.ExpireOptions;
 import io.shardgate.protocol.command.ExpiryTime;
@@ -56,16 +54,8 @@ final class ExpiryCommands {
         if (time == null) {
             return KeyHead.NO_DEADLINE;
         }
-        checkFormatLevel(keyspace, "expiry");
+        keyspace.getContext().checkFormatLevel("expiry");
         return time.computeDeadline(keyspace.getContext().deadlineBaseMillis());
-    }
-
-    /** A member of an earlier release could not read the rows of {@code feature}. */
-    static void checkFormatLevel(Keyspace keyspace, String feature) {
-        if (!keyspace.getContext().hasTime()) {
-            throw new CommandException("ERR " + feature + " needs format level " + FormatLevels.EXPIRY
-                    + "; run shardgate cluster upgrade");
-        }
     }
 
     private static long readDeadline(CommandType type, Keyspace keyspace, KeyEntry entry) {

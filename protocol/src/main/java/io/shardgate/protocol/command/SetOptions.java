@@ -18,6 +18,8 @@ public record SetOptions(
         boolean keepsDeadline,
         @Nullable ExpiryTime expiry) {
     public static final SetOptions NONE = new SetOptions(false, false, null, false, false, null);
+    public static final SetOptions NX = new SetOptions(true, false, null, false, false, null);
+    public static final SetOptions GET = new SetOptions(false, false, null, true, false, null);
 
     /** Different options of one group exclude each other. */
     private enum Group {
@@ -88,6 +90,11 @@ public record SetOptions(
                 time == null
                         ? null
                         : ExpiryTime.parsePositiveTime(type, ExpiryTime.Format.valueOf(deadline.name()), time));
+    }
+
+    /** Parses the options of {@code MSETEX}. */
+    public static SetOptions parseOptionsAfterPairs(byte[][] arguments) {
+        return parseOptions(CommandType.MSETEX, arguments, 2 + 2 * CommandSyntax.parsePairCount(arguments));
     }
 
     /** Parses the time of {@code SETEX} or {@code PSETEX}. */
