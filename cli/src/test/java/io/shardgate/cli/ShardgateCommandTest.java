@@ -18,7 +18,13 @@ class ShardgateCommandTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"--request-timeout=0s", "--request-id-retention=0s", "--event-loops=0", "--batch-interval=1s", "--third-copy-interval=1s"})
+            strings = {
+                "--request-timeout=0s",
+                "--request-id-retention=0s",
+                "--event-loops=0",
+                "--batch-interval=1s",
+                "--third-copy-interval=1s"
+            })
     void createsNoClusterWithAnInvalidServerSetting(String option, @TempDir Path parent) {
         Path directory = parent.resolve("cluster");
 

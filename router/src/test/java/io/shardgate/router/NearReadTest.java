@@ -83,7 +83,8 @@ class NearReadTest {
     }
 
     private void preferPrimaryReads() {
-        fixture = new RouterFixture(RouterSettings.createDefault(RouterFixture.COORDINATORS).withPrimaryReads(true));
+        fixture = new RouterFixture(
+                RouterSettings.createDefault(RouterFixture.COORDINATORS).withPrimaryReads(true));
     }
 
     private void setLocations(Location primary, Location syncFollower, Location asyncFollower) {

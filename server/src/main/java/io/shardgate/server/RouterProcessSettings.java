@@ -20,7 +20,7 @@ public record RouterProcessSettings(
         Duration orderedTimeout,
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed,
- boolean arePrimaryReadsPreferred) {
+        boolean arePrimaryReadsPreferred) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
             Duration.ofMillis(RouterSettings.DEFAULT_REQUEST_TIMEOUT_MILLIS);
 
@@ -57,6 +57,7 @@ public record RouterProcessSettings(
                         password == null ? null : password.getText(),
                         isFaultInjectionEnabled,
                         arePlainIncrementsAllowed)
-                .withOrderedTimeout(orderedTimeout.toMillis()).withPrimaryReads(arePrimaryReadsPreferred);
+                .withOrderedTimeout(orderedTimeout.toMillis())
+                .withPrimaryReads(arePrimaryReadsPreferred);
     }
 }

@@ -12,7 +12,7 @@ public record StorageProcessSettings(
         Duration requestIdRetention,
         boolean isFaultInjectionEnabled,
         ScrubSettings scrub,
- Duration thirdCopyInterval) {
+        Duration thirdCopyInterval) {
     public static final Duration DEFAULT_REQUEST_ID_RETENTION = Duration.ofHours(1);
 
     private static final long MEBIBYTE = 1L << 20;
@@ -28,7 +28,8 @@ public record StorageProcessSettings(
                     "requestIdRetention=" + requestIdRetention.toMillis() + " ms must be at least 1 ms");
         }
         if (thirdCopyInterval.isNegative() || thirdCopyInterval.compareTo(MAX_THIRD_COPY_INTERVAL) > 0) {
-            throw new IllegalArgumentException("thirdCopyInterval=" + thirdCopyInterval.toMillis() + " ms must be from 0 to " + MAX_THIRD_COPY_INTERVAL.toMillis() + " ms");
+            throw new IllegalArgumentException("thirdCopyInterval=" + thirdCopyInterval.toMillis()
+                    + " ms must be from 0 to " + MAX_THIRD_COPY_INTERVAL.toMillis() + " ms");
         }
         process.requireClusterSecretUnlessLoopback();
         process.requireSpecificAdvertisedHost();
@@ -68,7 +69,7 @@ public record StorageProcessSettings(
                 retainedLogBytes,
                 pinnedLogBytes,
                 scrub,
- thirdCopyInterval.toNanos());
+                thirdCopyInterval.toNanos());
     }
 
     /** Returns the native memory of RocksDB's block cache and memtables. */

@@ -1,24 +1,27 @@
 package io.shardgate.simulator;
 
+import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.cluster.ClusterSettings;
-import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
-import static io.shardgate.simulator.Scenario.hasReceiver;
-import static io.shardgate.simulator.Scenario.hasType;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ThirdCopyBatchingTest {
     private static final long INTERVAL_MILLIS = 30;
 
-    private final Scenario scenario = new Scenario(1, ClusterSettings.createDefault(1, 2, 1), cluster -> cluster.listStorageHosts()
-            .forEach(host -> host.setThirdCopyIntervalNanos(INTERVAL_MILLIS * MILLISECOND)));
+    private final Scenario scenario = new Scenario(
+            1,
+            ClusterSettings.createDefault(1, 2, 1),
+            cluster -> cluster.listStorageHosts()
+                    .forEach(host -> host.setThirdCopyIntervalNanos(INTERVAL_MILLIS * MILLISECOND)));
     private final StorageHost primary = scenario.getPrimary(0);
     private final StorageHost syncFollower = scenario.getSyncFollower(0);
     private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
@@ -32,7 +35,9 @@ class ThirdCopyBatchingTest {
         scenario.runForMillis(INTERVAL_MILLIS + 3);
 
         assertThat(appends).hasSizeLessThan(50);
-        assertThat(appends).flatMap(envelope -> ((Append) envelope.message()).entries()).hasSizeGreaterThanOrEqualTo(100);
+        assertThat(appends)
+                .flatMap(envelope -> ((Append) envelope.message()).entries())
+                .hasSizeGreaterThanOrEqualTo(100);
         assertThat(scenario.getAsyncFollower(0)).isEqualTo(asyncFollower);
     }
 
@@ -77,7 +82,8 @@ class ThirdCopyBatchingTest {
     }
 
     private long measureWriteNanos() {
-        return measureReplyNanos(scenario.probeWrite(primary, 1, primary.getStatus().term()));
+        return measureReplyNanos(
+                scenario.probeWrite(primary, 1, primary.getStatus().term()));
     }
 
     private long measureReplyNanos(List<Message> answers) {

@@ -70,6 +70,7 @@ final class LostCpuMeter {
 
     /** Looks the bean up once, at its first use. A lookup costs a quarter of a sample. */
     private static final class SystemBeanHolder {
-        static final OperatingSystemMXBean SYSTEM = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        static final OperatingSystemMXBean SYSTEM =
+                (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     }
 }

@@ -35,7 +35,8 @@ public final class RouterOptions {
 
     @Option(
             names = "--prefer-primary-reads",
-            description = "Send reads to a primary while it has spare capacity, to save CPU time. Followers serve the rest.")
+            description =
+                    "Send reads to a primary while it has spare capacity, to save CPU time. Followers serve the rest.")
     boolean arePrimaryReadsPreferred;
 
     public RouterProcessSettings createSettings(
@@ -47,6 +48,6 @@ public final class RouterOptions {
                 orderedTimeout,
                 commonOptions.isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
- arePrimaryReadsPreferred);
+                arePrimaryReadsPreferred);
     }
 }

@@ -32,7 +32,8 @@ public final class StorageOptions {
     @Option(
             names = "--third-copy-interval",
             paramLabel = "DURATION",
-            description = "Send the log to the second follower in batches at this interval, to save CPU time. Default: 0s.")
+            description =
+                    "Send the log to the second follower in batches at this interval, to save CPU time. Default: 0s.")
     Duration thirdCopyInterval = Duration.ZERO;
 
     public StorageProcessSettings createSettings(
@@ -43,6 +44,6 @@ public final class StorageOptions {
                 requestIdRetention,
                 commonOptions.isFaultInjectionEnabled,
                 new ScrubSettings(scrubInterval.toMillis(), scrubBytesPerSecond),
- thirdCopyInterval);
+                thirdCopyInterval);
     }
 }

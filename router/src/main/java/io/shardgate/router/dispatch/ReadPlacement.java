@@ -185,11 +185,16 @@ final class ReadPlacement {
 
     /** A primary takes a follower's read only while it has spare capacity, and by default only to save a round trip to another region. */
     private Node preferNearPrimary(Node follower, Node primary, RoutedRequest request, long nowNanos) {
-        boolean isConfigured = settings.arePrimaryReadsPreferred() && primary.readCount <= follower.readCount + MAX_PREFERRED_PRIMARY_EXCESS_READ_COUNT;
+        boolean isConfigured = settings.arePrimaryReadsPreferred()
+                && primary.readCount <= follower.readCount + MAX_PREFERRED_PRIMARY_EXCESS_READ_COUNT;
         boolean isPreferred = (isConfigured || follower.distance == Distance.OTHER_REGION)
                 && primary.distance != Distance.OTHER_REGION
                 && checkUsable(primary, request, nowNanos)
-                && (drawPreference(primary, isConfigured ? MAX_PREFERRED_PRIMARY_UTILIZATION_PERCENT : MAX_NEAR_PRIMARY_UTILIZATION_PERCENT)
+                && (drawPreference(
+                                primary,
+                                isConfigured
+                                        ? MAX_PREFERRED_PRIMARY_UTILIZATION_PERCENT
+                                        : MAX_NEAR_PRIMARY_UTILIZATION_PERCENT)
                         || random.nextInt(READS_PER_PRIMARY_SAMPLE) == 0);
         return isPreferred ? primary : follower;
     }

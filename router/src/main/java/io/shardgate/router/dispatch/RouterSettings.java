@@ -26,7 +26,7 @@ public record RouterSettings(
         boolean arePlainIncrementsAllowed,
         int maxRequestCount,
         int maxReadsPerNode,
- boolean arePrimaryReadsPreferred) {
+        boolean arePrimaryReadsPreferred) {
     public static final long DEFAULT_REQUEST_TIMEOUT_MILLIS =
             TimeUnit.NANOSECONDS.toMillis(AdmissionLimits.REQUEST_TIMEOUT_NANOS);
     public static final int DEFAULT_MAX_REQUEST_COUNT = 4 * AdmissionLimits.MAX_QUEUE_LENGTH;
@@ -65,7 +65,7 @@ public record RouterSettings(
                 arePlainIncrementsAllowed,
                 DEFAULT_MAX_REQUEST_COUNT,
                 DEFAULT_MAX_READS_PER_NODE,
- false);
+                false);
     }
 
     public static RouterSettings createDefault(List<String> coordinatorAddresses) {
@@ -82,7 +82,7 @@ public record RouterSettings(
                 true,
                 maxRequestCount,
                 maxReadsPerNode,
- arePrimaryReadsPreferred);
+                arePrimaryReadsPreferred);
     }
 
     /**
@@ -99,7 +99,7 @@ public record RouterSettings(
                 arePlainIncrementsAllowed,
                 maxRequestCount,
                 maxReadsPerNode,
- arePrimaryReadsPreferred);
+                arePrimaryReadsPreferred);
     }
 
     /**
@@ -107,7 +107,16 @@ public record RouterSettings(
      * then wait for a paused primary. Set it if CPU time or median latency matters more; see journal/third-copy-batching.md.
      */
     public RouterSettings withPrimaryReads(boolean arePreferred) {
-        return new RouterSettings(coordinatorAddresses, requestTimeoutMillis, orderedTimeoutMillis, clientPassword, isFaultInjectionEnabled, arePlainIncrementsAllowed, maxRequestCount, maxReadsPerNode, arePreferred);
+        return new RouterSettings(
+                coordinatorAddresses,
+                requestTimeoutMillis,
+                orderedTimeoutMillis,
+                clientPassword,
+                isFaultInjectionEnabled,
+                arePlainIncrementsAllowed,
+                maxRequestCount,
+                maxReadsPerNode,
+                arePreferred);
     }
 
     public boolean hasOrderedTimeout() {

@@ -52,7 +52,7 @@ public final class StorageHost extends DiskHost {
                 limits.retainedLogBytes(),
                 limits.pinnedLogBytes(),
                 limits.scrub(),
- thirdCopyIntervalNanos);
+                thirdCopyIntervalNanos);
     }
 
     /** Applies from the next start. */

@@ -437,14 +437,16 @@ public final class Primary implements Role {
         if (uncommittedBytes >= FULL_BATCH_BYTES) {
             appendBatcher.suspendBatching();
         }
-        if (appendBatcher.flushLinks(confirmedProbeId < requestedProbeId ? context.getNanoTime() - probeRequestNanos : 0)) {
+        if (appendBatcher.flushLinks(
+                confirmedProbeId < requestedProbeId ? context.getNanoTime() - probeRequestNanos : 0)) {
             scheduleLagCheck();
         }
     }
 
     /** Delayed appends share this timer, because each timer costs a wake-up. */
     private void scheduleLagCheck() {
-        lagCheckTask.scheduleRun(appendBatcher.isEnabled() ? AppendBatcher.CHECK_INTERVAL_NANOS : LAG_CHECK_INTERVAL_NANOS);
+        lagCheckTask.scheduleRun(
+                appendBatcher.isEnabled() ? AppendBatcher.CHECK_INTERVAL_NANOS : LAG_CHECK_INTERVAL_NANOS);
     }
 
     private long getCountedProbeId(FollowerLink link) {

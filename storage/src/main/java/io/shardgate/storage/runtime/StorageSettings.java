@@ -28,7 +28,7 @@ public record StorageSettings(
         long retainedLogBytes,
         long pinnedLogBytes,
         ScrubSettings scrub,
- long thirdCopyIntervalNanos) {
+        long thirdCopyIntervalNanos) {
     /**
      * Returns the size of a request and its rows from which a write runs on a worker thread. Only a simulation has a log
      * cache that is small enough to lower it.
