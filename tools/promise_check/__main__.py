@@ -56,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/shardgate")
     local.add_argument("--groups", type=int, default=2, choices=range(2, 9))
     local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 90 shards")
+    local.add_argument("--splits", type=int, default=0, help="about this many shards are split during the run")
     local.add_argument("--pool-shards", type=int, default=0, help="shards of a second pool with half of the players")
     local.add_argument("--tls", action="store_true", help="use TLS on every connection; needs openssl")
     local.add_argument("--full-disks", action="store_true", help="keep the data in tmpfs volumes, and fill them")
@@ -161,6 +162,8 @@ def run_local(arguments: argparse.Namespace) -> int:
             partial(UpgradeDriver, arguments.launcher) if arguments.upgrade_from else DRIVERS[arguments.faults]
         )
         driver = create_driver(cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
+        if arguments.splits:
+            driver.start_splits(arguments.seed, arguments.splits)
         create_workload = RecoveryWorkload if isinstance(driver, RecoveryDriver) else Workload
         asyncio.run(record_load(settings, history_path, driver.wait_for_recovery, create_workload))
         (output_directory / "status.json").write_text(cluster.run_command("status").stdout)

@@ -135,7 +135,7 @@ public final class Router implements StateMachine {
         return routes.getClusterId();
     }
 
-    /** Returns 0 until {@link #isReady}. */
+    /** Returns the number of root shards, or 0 until {@link #isReady}. */
     public int getShardCount() {
         return routes.getShardCount();
     }

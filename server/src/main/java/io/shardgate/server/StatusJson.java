@@ -75,6 +75,7 @@ public final class StatusJson {
         ObjectNode json = JsonMapper.shared()
                 .createObjectNode()
                 .put("enabled", balancer.isEnabled())
+                .put("splitEnabled", balancer.isSplitEnabled())
                 .put("imbalance", balancer.imbalance())
                 .put("runningMoveCount", balancer.runningMoveCount())
                 .put("lastDecision", balancer.lastDecision());

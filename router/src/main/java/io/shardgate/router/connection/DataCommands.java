@@ -10,6 +10,7 @@ import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.SequenceFloors;
@@ -107,9 +108,12 @@ final class DataCommands {
         ShardRequest request = new ShardRequest(
                 part.shardId(),
                 part.command(),
-                session == null ? NO_SEQUENCE : session.token().getSequence(part.shardId()),
+                session == null ? NO_SEQUENCE : part.findTokenSequence(session.token(), router.getPools()),
                 session == null || pending.isWrite ? NO_SEQUENCE : computeFloor(part.shardId(), slots),
-                session != null && (session.isFresh() || slots.length == 0),
+                session != null
+                        && (session.isFresh()
+                                || slots.length == 0
+                                || (!pending.isWrite && hasOnlyRelatedEntries(session.token(), part))),
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
@@ -128,12 +132,18 @@ final class DataCommands {
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }
-            if (SessionReplies.revealsNewerState(session, part.shardId(), result, result.reply())) {
-                router.announceFloor(part.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
+            if (SessionReplies.revealsNewerState(session, result, result.reply())) {
+                router.announceFloor(result.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
             } else {
                 collector.addResult(partIndex, result);
             }
         });
+    }
+
+    /** A session's first read of a child is fresh. The entry of an ancestor is still sent, so that a lost one is refused. */
+    private boolean hasOnlyRelatedEntries(SessionToken token, ShardCommand part) {
+        return token.getSequence(part.shardId()) == NO_SEQUENCE
+                && part.findTokenSequence(token, router.getPools()) != NO_SEQUENCE;
     }
 
     private long computeFloor(int shardId, int[] slots) {
@@ -148,7 +158,8 @@ final class DataCommands {
         if (pipeline.isClosed() && !command.isWrite()) {
             return;
         }
-        List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getPools());
+        PoolTable pools = router.getPools();
+        List<ShardCommand> parts = ShardCommand.splitCommand(command, pools);
         long requestBytes = Arguments.estimateHeapBytes(command.arguments());
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
@@ -163,27 +174,36 @@ final class DataCommands {
                 : null;
         if (session != null) {
             added.session = session;
-            added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());
+            added.tokenSequence = parts.getFirst().findTokenSequence(session.token(), router.getPools());
         }
         pipeline.addCommand(added, requestBytes, pending -> {
             if (CommandBatcher.findBatchableSuccessor(pending) != null) {
                 batcher.sendBatch(pending, parts.getFirst().shardId());
                 return;
             }
-            sendParts(pending, parts, results -> {
-                byte[] prefix =
-                        session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), parts, results);
-                byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, parts, results);
-                // The parts must be unreachable before a conversion to RESP2 copies the reply again.
-                Arrays.fill(results, null);
-                pipeline.completeCommand(
-                        pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply));
-            });
+            sendCommand(pending, command, pools, parts);
         });
     }
 
+    /** {@code parts} are those of {@code command} in {@code pools}. */
+    private void sendCommand(PendingCommand pending, DataCommand command, PoolTable pools, List<ShardCommand> parts) {
+        SessionOptions session = pending.session;
+        ResultCollector collector = new ResultCollector(pending, parts, results -> {
+            byte[] prefix = session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), results);
+            byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, pools, parts, results);
+            // The parts must be unreachable before a conversion to RESP2 copies the reply again.
+            Arrays.fill(results, null);
+            pipeline.completeCommand(
+                    pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply));
+        });
+        collector.replanner = () ->
+                sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
+        collector.sendNextParts();
+    }
+
     /** Combines the replies of a {@code DBSIZE}, {@code EXISTS} or {@code MGET} that spans shards. */
-    private byte[] combineReplies(DataCommand command, List<ShardCommand> parts, CallResult[] results) {
+    private static byte[] combineReplies(
+            DataCommand command, PoolTable pools, List<ShardCommand> parts, CallResult[] results) {
         if (command.type() != CommandType.MGET) {
             long keyCount = 0;
             for (CallResult result : results) {
@@ -196,8 +216,7 @@ final class DataCommands {
         List<byte[]> keys = command.getKeys();
         return RespValues.interleaveArrays(
                 Arrays.stream(results).map(CallResult::reply).toList(),
-                keyIndex -> Objects.requireNonNull(
-                        partIndexesByShardId.get(router.getPools().computeShardId(keys.get(keyIndex)))));
+                keyIndex -> Objects.requireNonNull(partIndexesByShardId.get(pools.computeShardId(keys.get(keyIndex)))));
     }
 
     /** Sends the parts of one command, and waits for them. After an error it sends no further part, and keeps no further reply. */
@@ -208,6 +227,10 @@ final class DataCommands {
         private final Consumer<CallResult[]> callback;
         private final boolean isPaced;
         private final RequestOrigin origin;
+
+        /** Starts the command again after a split. Absent if each part has a single slot. */
+        private @Nullable Runnable replanner;
+
         private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
@@ -246,8 +269,7 @@ final class DataCommands {
 
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
-                error = result.withReply(SessionReplies.appendToken(
-                        pending.session, parts.get(partIndex).shardId(), result, result.reply()));
+                error = result.withReply(SessionReplies.appendToken(pending.session, result, result.reply()));
             } else if (error == null) {
                 results[partIndex] = result;
                 replyBytes += result.reply().length;
@@ -265,6 +287,8 @@ final class DataCommands {
             }
             if (error == null) {
                 callback.accept(results);
+            } else if (error.status() == CallResult.Status.SPLIT) {
+                Objects.requireNonNull(replanner).run();
             } else {
                 pipeline.failCommand(pending, error, error.reply());
             }

@@ -76,7 +76,12 @@ final class DuplicateCalls {
         }
         // The write may have run before the duplicate arrived, so its sequence must not start a session.
         return duplicate.isWrite
-                ? new CallResult(Status.DUPLICATE, result.reply(), result.sequence(), result.transactionSequence())
+                ? new CallResult(
+                        Status.DUPLICATE,
+                        result.reply(),
+                        result.sequence(),
+                        result.transactionSequence(),
+                        result.shardId())
                 : result;
     }
 

@@ -7,12 +7,16 @@ import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +29,15 @@ public final class RoutingTable {
     private final Map<Integer, Group> groupsById = new HashMap<>();
     private final Map<Peer, Node> nodesByPeer = new HashMap<>();
     private final MapChecksums checksums = new MapChecksums();
+    /** The root shards, by ID. */
     private Shard[] shards = new Shard[0];
+
+    private final Map<Integer, Shard> childrenByHashKey = new HashMap<>();
+    private final Set<Integer> splitShardIds = new HashSet<>();
+
+    /** Whether {@link #pools} lacks a change of {@link #splitShardIds}. */
+    private boolean haveSplitsChanged;
+
     private PoolTable pools = PoolTable.createInitial(0, 0);
     private PoolCatalog catalog = PoolCatalog.EMPTY;
     private long clusterId;
@@ -45,6 +57,10 @@ public final class RoutingTable {
     }
 
     public PoolTable getPools() {
+        if (haveSplitsChanged) {
+            haveSplitsChanged = false;
+            pools = pools.withSplitShards(splitShardIds);
+        }
         return pools;
     }
 
@@ -65,9 +81,10 @@ public final class RoutingTable {
     public int selectNearShardId() {
         int firstShardId = environment.getRandom().nextInt(shards.length);
         int selectedId = firstShardId;
+        int slot = splitShardIds.isEmpty() ? 0 : environment.getRandom().nextInt(Slots.SLOT_COUNT);
         for (int offset = 0; offset < shards.length; offset++) {
-            int shardId = (firstShardId + offset) % shards.length;
-            Group group = findGroup(shards[shardId].groupId);
+            int shardId = getPools().findLeafId((firstShardId + offset) % shards.length, slot);
+            Group group = findGroup(getShard(shardId).groupId);
             if (group != null && group.getNode(Role.PRIMARY).health == Node.Health.RESPONSIVE) {
                 selectedId = shardId;
                 if (group.getNode(Role.PRIMARY).distance != Distance.OTHER_REGION) {
@@ -106,7 +123,9 @@ public final class RoutingTable {
     }
 
     public Shard getShard(int shardId) {
-        return shards[shardId];
+        return ShardIds.isRoot(shardId)
+                ? shards[shardId]
+                : childrenByHashKey.computeIfAbsent(ShardIds.computeHashKey(shardId), _ -> new Shard());
     }
 
     public @Nullable Group findGroup(int groupId) {
@@ -137,14 +156,17 @@ public final class RoutingTable {
 
     /** Returns whether {@code route} replaced the known one. {@code isPublished} marks a route of the current stream. */
     public boolean updateShard(ShardRoute route, boolean isPublished) {
-        if (route.shardId() < 0 || route.shardId() >= shards.length) {
+        if (route.shardId() < 0 || ShardIds.getRootId(route.shardId()) >= shards.length) {
             return false;
         }
-        Shard shard = shards[route.shardId()];
+        Shard shard = getShard(route.shardId());
+        route.listChildRoutes().forEach(childRoute -> updateShard(childRoute, false));
         if (route.generation() <= shard.generation && !(isPublished && shard.streamId != streamId)) {
             return false;
         }
         checksums.replaceShard(new ShardRoute(route.shardId(), shard.generation, shard.groupId), route);
+        haveSplitsChanged |=
+                route.isSplit() ? splitShardIds.add(route.shardId()) : splitShardIds.remove(route.shardId());
         shard.generation = route.generation();
         shard.groupId = route.groupId();
         shard.streamId = streamId;

@@ -90,6 +90,7 @@ final class SimulatedShardStore implements ShardStore {
         disk.performWrite(DiskOperation.CREATE_CHECKPOINT, () -> {
             checkOpen();
             disk.checkpoints.put(checkpointId, new Rows(rows));
+            disk.storeIdsByCheckpointId.put(checkpointId, storeId);
             if (isDamaged()) {
                 disk.damagedStoresByCheckpointId.put(checkpointId, this);
             }

@@ -5,7 +5,9 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.MoveMessage;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.AdminHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Envelope;
@@ -14,7 +16,7 @@ import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.function.IntConsumer;
 
-/** An operator who starts moves at random, aborts some, and often moves a shard again as soon as its move ends. */
+/** An operator who starts moves and splits at random, aborts some moves, and often moves a shard again as soon as its move ends. */
 public final class RandomMoves implements NetworkObserver {
     private final SimulatedCluster cluster;
     private final SimulationContext context;
@@ -23,6 +25,7 @@ public final class RandomMoves implements NetworkObserver {
     private final IntConsumer moveListener;
     private final long meanIntervalNanos;
     private final double abortProbability;
+    private final RandomSplits splits;
     private boolean isStopped;
 
     /** {@code moveListener} receives the shard ID at random steps of each move. */
@@ -33,12 +36,14 @@ public final class RandomMoves implements NetworkObserver {
         this.admin = cluster.getAdmin();
         this.moveListener = moveListener;
         meanIntervalNanos = random.nextLogUniform(100 * MILLISECOND, 2 * SECOND);
+        splits = new RandomSplits(cluster);
         abortProbability = random.nextBoolean() ? random.nextDouble(0.6) : 0;
     }
 
     public void startMoves() {
+        cluster.getNetwork().addObserver(this);
+        scheduleSplit();
         if (cluster.getSettings().groupCount() > 1) {
-            cluster.getNetwork().addObserver(this);
             scheduleMove();
         }
     }
@@ -51,19 +56,35 @@ public final class RandomMoves implements NetworkObserver {
     public void handleSend(Envelope envelope) {
         if (envelope.message() instanceof MoveMessage message && random.nextBoolean(0.1)) {
             moveListener.accept(message.shardId());
+        } else if (envelope.message() instanceof ControlMessage.SplitRequest request && random.nextBoolean(0.3)) {
+            moveListener.accept(request.route().shardId());
         }
     }
 
     private void scheduleMove() {
         context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> {
             if (!isStopped) {
-                startMove(
-                        random.nextInt(cluster.getSettings().shardCount()
-                                + cluster.getSettings().pools().countAddedShards()),
-                        random.nextInt(cluster.getSettings().groupCount()));
+                startMove(chooseShardId(), random.nextInt(cluster.getSettings().groupCount()));
                 scheduleMove();
             }
         });
+    }
+
+    private void scheduleSplit() {
+        context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> {
+            if (!isStopped) {
+                splits.startSplitAtRandom(chooseShardId());
+                scheduleSplit();
+            }
+        });
+    }
+
+    private int chooseShardId() {
+        int rootId = random.nextInt(cluster.getSettings().shardCount()
+                + cluster.getSettings().pools().countAddedShards());
+        return random.chooseElement(ShardIds.streamLeaves(rootId, cluster.getSplitShardIds()::contains)
+                .boxed()
+                .toList());
     }
 
     private void startMove(int shardId, int targetGroupId) {
