@@ -56,7 +56,7 @@ final class TransitGuard {
             return false;
         }
         if (!refusals.isEmpty()) {
-            hashKeys(request).forEach(refusalIndexesByKeyHash::remove);
+            hashKeys(request, true).forEach(refusalIndexesByKeyHash::remove);
         } else if (!refusalIndexesByKeyHash.isEmpty()) {
             refusalIndexesByKeyHash.clear();
         }
@@ -128,7 +128,7 @@ final class TransitGuard {
     }
 
     private boolean areKeysUnwritten(DataRequest request, Refusal refusal) {
-        return hashKeys(request)
+        return hashKeys(request, false)
                 .allMatch(keyHash -> refusalIndexesByKeyHash.getOrDefault(keyHash, Long.MAX_VALUE) <= refusal.index());
     }
 
@@ -138,14 +138,13 @@ final class TransitGuard {
         }
         long refusalIndex = refusalCount++;
         refusals.put(writeId, new Refusal(call.request.callId(), call.readNanos, refusalIndex));
-        hashKeys(call.request).forEach(keyHash -> refusalIndexesByKeyHash.putIfAbsent(keyHash, refusalIndex));
+        hashKeys(call.request, false).forEach(keyHash -> refusalIndexesByKeyHash.putIfAbsent(keyHash, refusalIndex));
         removeOldRefusals(call.readNanos);
     }
 
-    private static IntStream hashKeys(DataRequest request) {
-        try {
-            return CommandTable.parseRouterCommand(request.arguments()).getKeys().stream()
-                    .mapToInt(Arrays::hashCode);
+    /** Returns what {@code request} writes, or else what no other write may have written. */
+private static IntStream hashKeys(DataRequest request, boolean isWritten) { try {
+return CommandTable.parseRouterCommand(request.arguments()).getKeys().stream().flatMapToInt(key -> IntStream.of(Arrays.hashCode(key), Long.hashCode(WriteConflicts.computeTagHash(request.arguments(), key, isWritten))));
         } catch (CommandException _) {
             // The execution reports the error, and changes no key.
             return IntStream.empty();
