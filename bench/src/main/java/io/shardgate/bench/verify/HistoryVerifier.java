@@ -4,6 +4,7 @@ import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.history.HistoryHeader;
 import io.shardgate.bench.history.HistoryReader;
 import io.shardgate.bench.history.Operation;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ public final class HistoryVerifier {
         operationCountsByShard = new long[header.shardCount()];
         readOperations(operation -> {
             operationCount++;
-            operationCountsByShard[operation.shardId()]++;
+            operationCountsByShard[ShardIds.getRootId(operation.shardId())]++;
             playerIds.set(operation.playerId());
         });
     }
@@ -93,8 +94,10 @@ public final class HistoryVerifier {
             shards.add(new ArrayList<>());
         }
         Consumer<Operation> collector = operation -> {
-            if (operation.shardId() >= firstShardId && operation.shardId() < endShardId) {
-                shards.get(operation.shardId() - firstShardId).add(operation);
+            if (ShardIds.getRootId(operation.shardId()) >= firstShardId
+                    && ShardIds.getRootId(operation.shardId()) < endShardId) {
+                shards.get(ShardIds.getRootId(operation.shardId()) - firstShardId)
+                        .add(operation);
             }
         };
         readOperations(collector);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasDeadlines whether each {@code CALL} has a timeout after its request ID
  * @param supportsPools whether the client computes shards from the list of pools
  * @param supportsTransactions whether the client decodes {@link io.shardgate.protocol.CallSequences}
+ * @param supportsSplits whether the client keeps an entry for each child that the router announces
  * @param clientName names the client process, whose connections then share one part of each queue
  */
 record MultiplexOptions(
@@ -17,12 +18,14 @@ record MultiplexOptions(
         boolean hasDeadlines,
         boolean supportsPools,
         boolean supportsTransactions,
+        boolean supportsSplits,
         byte @Nullable [] clientName) {
     static MultiplexOptions parseOptions(byte[][] arguments) {
         boolean isFragmenting = false;
         boolean hasDeadlines = false;
         boolean supportsPools = false;
         boolean supportsTransactions = false;
+        boolean supportsSplits = false;
         byte[] clientName = null;
         for (int index = 1; index < arguments.length; index++) {
             if (Arguments.isKeyword(arguments[index], "FRAGMENTS")) {
@@ -33,13 +36,16 @@ record MultiplexOptions(
                 supportsPools = true;
             } else if (Arguments.isKeyword(arguments[index], "TRANSACTIONS")) {
                 supportsTransactions = true;
+            } else if (Arguments.isKeyword(arguments[index], "SPLITS")) {
+                supportsSplits = true;
             } else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
                 clientName = ClientState.parseName(arguments[++index]);
             } else {
                 throw new CommandException(
-                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [TRANSACTIONS] [CLIENT <name>]");
+                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [TRANSACTIONS] [SPLITS] [CLIENT <name>]");
             }
         }
-        return new MultiplexOptions(isFragmenting, hasDeadlines, supportsPools, supportsTransactions, clientName);
+        return new MultiplexOptions(
+                isFragmenting, hasDeadlines, supportsPools, supportsTransactions, supportsSplits, clientName);
     }
 }

@@ -7,6 +7,7 @@ import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.cache.CpuCachePrefetcher;
 import io.shardgate.storage.cache.HeadFilter;
 import io.shardgate.storage.cache.RecordCache;
@@ -47,6 +48,7 @@ final class ReplicaCache {
 
     private long lastPageDiscardSequence;
     private boolean mayHaveFormat1Rows;
+    private @Nullable SlotRange cachedSlots;
 
     ReplicaCache(
             RecordCache cache,
@@ -62,6 +64,15 @@ final class ReplicaCache {
         this.expiryCursor = new ExpiryCursor(store.hasDeadlines());
         this.mayHaveFormat1Rows = store.hasFormat1Rows();
         this.missListener = missListener;
+    }
+
+    /** Keeps the rows of other slots out of the cache. Requires that no row is cached yet. */
+    void limitSlots(SlotRange slots) {
+        cachedSlots = slots;
+    }
+
+    private boolean isForeign(byte[] key) {
+        return cachedSlots != null && RowTables.hasTagPrefix(key) && !cachedSlots.containsSlot(RowTables.getSlot(key));
     }
 
     int getReplicaId() {
@@ -159,6 +170,9 @@ final class ReplicaCache {
     RowChange applyChange(TailChange next) {
         RowChange change = next.change;
         byte[] key = next.key;
+        if (isForeign(key)) {
+            return HeadFilter.isFilterKey(key) ? null : change;
+        }
         if (RowTables.hasFields(key)) {
             recordWrite(next.sequence, RowTables.getTagPrefix(key));
         }
@@ -203,7 +217,9 @@ final class ReplicaCache {
 
     /** Caches a row that a worker has read from the store, unless the cache has it. Returns the size of what it has copied. */
     int installRow(RowKey key, LoadedRows loadedRows, TailIndex tail) {
-        if (RowTables.isRequestRecord(key.bytes()) || cache.hasRow(replicaId, key.bytes(), key.hash())) {
+        if (RowTables.isRequestRecord(key.bytes())
+                || isForeign(key.bytes())
+                || cache.hasRow(replicaId, key.bytes(), key.hash())) {
             return 0;
         }
         List<TailChange> changes = tail.listAppliedChanges(key, loadedRows.getSequence());
@@ -248,7 +264,7 @@ final class ReplicaCache {
         }
         ByteBuffer record = TailChange.applyChanges(storedRecord, changes);
         cache.putRecord(replicaId, key.bytes(), key.hash(), record);
-        // Rewriting a page of a hash that was deleted meanwhile would restore that page in this store only.
+        // Rewriting a page or head that was discarded meanwhile would restore it in this store only.
         if (record != null
                 && RowTables.hasFields(key.bytes())
                 && new FieldRecord(record).isRewriteDue()
@@ -260,9 +276,11 @@ final class ReplicaCache {
 
     /** Nothing reads the range again, but an active player's hash tag would keep its records cached, so most are removed. */
     private void applyDiscard(TailChange discard) {
-        if (discard.key[0] == RowTables.PAGES) {
+        if (RowTables.hasFields(discard.key)) {
             lastPageDiscardSequence = discard.sequence;
             dueRewriteKeys.clear();
+        }
+        if (discard.key[0] == RowTables.PAGES) {
             removePages(discard.key, 1);
         } else if (discard.key[0] == RowTables.CHUNKS) {
             int chunkIndex = 0;

@@ -9,6 +9,7 @@ import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -248,6 +249,19 @@ public final class ReplicaSet {
             quarantineIfDisputed(storeId);
             lineage.recordCopy(storeId, minSequence);
             openReplica(storeId, () -> context.disk().installCopy(copy, storeId), callback);
+        });
+    }
+
+    /** Like {@link #installCopy}, for a checkpoint of the local store {@code sourceId}. The replica caches only rows of {@code slots}. */
+    public void installClone(
+            StoreId storeId, SlotRange slots, StoreId sourceId, CheckpointLocation checkpoint, Runnable callback) {
+        closeReplica(storeId, () -> {
+            lineage.recordClone(storeId, sourceId);
+            openReplica(storeId, () -> context.disk().installClone(checkpoint, storeId), () -> {
+                Optional.ofNullable(replicas.get(storeId))
+                        .ifPresent(replica -> replica.getRows().cache().limitSlots(slots));
+                callback.run();
+            });
         });
     }
 
