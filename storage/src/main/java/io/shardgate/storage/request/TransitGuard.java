@@ -143,8 +143,12 @@ final class TransitGuard {
     }
 
     /** Returns what {@code request} writes, or else what no other write may have written. */
-private static IntStream hashKeys(DataRequest request, boolean isWritten) { try {
-return CommandTable.parseRouterCommand(request.arguments()).getKeys().stream().flatMapToInt(key -> IntStream.of(Arrays.hashCode(key), Long.hashCode(WriteConflicts.computeTagHash(request.arguments(), key, isWritten))));
+    private static IntStream hashKeys(DataRequest request, boolean isWritten) {
+        try {
+            return CommandTable.parseRouterCommand(request.arguments()).getKeys().stream()
+                    .flatMapToInt(key -> IntStream.of(
+                            Arrays.hashCode(key),
+                            Long.hashCode(WriteConflicts.computeTagHash(request.arguments(), key, isWritten))));
         } catch (CommandException _) {
             // The execution reports the error, and changes no key.
             return IntStream.empty();

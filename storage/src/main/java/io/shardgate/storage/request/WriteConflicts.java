@@ -16,8 +16,8 @@ final class WriteConflicts {
 
     private static final int ANY_PART = -1;
     private static final int WHOLE_KEY = -2;
-private static final int ERASED_TAG = 0x6A09E667;
-private static final int WRITTEN_TAG = 0x3C6EF372;
+    private static final int ERASED_TAG = 0x6A09E667;
+    private static final int WRITTEN_TAG = 0x3C6EF372;
 
     private WriteConflicts() {}
 
@@ -27,28 +27,31 @@ private static final int WRITTEN_TAG = 0x3C6EF372;
             addKeyHashes(call, WHOLE_KEY, hashes);
         }
         addKeyHashes(call, ANY_PART, hashes);
-addTagHashes(call, true, hashes);
+        addTagHashes(call, true, hashes);
         return hashes;
     }
 
     static List<Long> listConflictingHashes(StorageRequest call) {
         List<Long> hashes = listFieldHashes(call);
         addKeyHashes(call, hashes.isEmpty() ? ANY_PART : WHOLE_KEY, hashes);
-addTagHashes(call, false, hashes);
+        addTagHashes(call, false, hashes);
         return hashes;
     }
 
     /** Returns the written or the conflicting hash by which {@code ERASETAG} and any other write of the hash tag of {@code key} conflict. */
-static long computeTagHash(byte[][] arguments, byte[] key, boolean isWritten) {
- boolean isErasure = Arguments.isKeyword(arguments[0], "ERASETAG");
- return ((long) Arrays.hashCode(Slots.getHashTag(key)) << Integer.SIZE) | (isErasure == isWritten ? ERASED_TAG : WRITTEN_TAG);
-}
+    static long computeTagHash(byte[][] arguments, byte[] key, boolean isWritten) {
+        boolean isErasure = Arguments.isKeyword(arguments[0], "ERASETAG");
+        return ((long) Arrays.hashCode(Slots.getHashTag(key)) << Integer.SIZE)
+                | (isErasure == isWritten ? ERASED_TAG : WRITTEN_TAG);
+    }
 
-private static void addTagHashes(StorageRequest call, boolean isWritten, List<Long> hashes) {
- for (byte[] key : call.getWriteRequest().listKeys()) { hashes.add(computeTagHash(call.request.arguments(), key, isWritten)); }
-}
+    private static void addTagHashes(StorageRequest call, boolean isWritten, List<Long> hashes) {
+        for (byte[] key : call.getWriteRequest().listKeys()) {
+            hashes.add(computeTagHash(call.request.arguments(), key, isWritten));
+        }
+    }
 
-/** Returns none unless {@code call} only sets fields. */
+    /** Returns none unless {@code call} only sets fields. */
     private static List<Long> listFieldHashes(StorageRequest call) {
         List<Long> hashes = new ArrayList<>();
         byte[][] arguments = call.request.arguments();
