@@ -49,6 +49,7 @@ final class FakeNode extends RecordingPeer {
     boolean isShuttingDown;
     Location location = Location.UNKNOWN;
     long commitStallMillis;
+    long shardBaseIndex;
     NodeCapacity capacity;
     long lastTerm;
     long lastIndex;
@@ -156,7 +157,7 @@ final class FakeNode extends RecordingPeer {
                 !isEarlierRelease,
                 0,
                 null,
-                0));
+                shardBaseIndex));
     }
 
     @Override
