@@ -269,10 +269,7 @@ final class DataCommands {
 
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
-                error = new CallResult(
-                        result.status(),
-                        SessionReplies.appendToken(pending.session, result, result.reply()),
-                        result.sequence());
+                error = result.withReply(SessionReplies.appendToken(pending.session, result, result.reply()));
             } else if (error == null) {
                 results[partIndex] = result;
                 replyBytes += result.reply().length;
