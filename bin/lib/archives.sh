@@ -16,7 +16,9 @@ compute_archive_checksum() (
 create_class_archives() {
   local collector
   for collector in SerialGC ZGC; do
-    "$JAVA_HOME/bin/java" "-XX:+Use$collector" -Xmx512m -XX:+UseCompactObjectHeaders \
+    # The archives outlast this environment, whose collector or agent would prevent their creation.
+    env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS -u _JAVA_OPTIONS \
+      "$JAVA_HOME/bin/java" "-XX:+Use$collector" -Xmx512m -XX:+UseCompactObjectHeaders \
       "-XX:ArchiveClassesAtExit=$2/$collector.jsa" -cp "$1/shardgate.jar" io.shardgate.cli.ClassArchiveTrainer \
       >"$2/$collector.log" 2>&1 &
   done

@@ -216,3 +216,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} has {{ $value }} unresolved transactions, which `shardgate status` lists.'
+
+      - alert: ShardgateCertificateExpiring
+        expr: shardgate_certificate_remaining_seconds < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: 'A TLS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.'

@@ -10,6 +10,8 @@ import picocli.CommandLine;
 
 /** Prints the JVM options for a command line, one per line. The launcher then replaces itself with that JVM. */
 public final class JvmOptionsPrinter {
+    private static final String LINE_PREFIX = "shardgate-jvm-option=";
+
     private JvmOptionsPrinter() {}
 
     public static void main(String[] arguments) {
@@ -18,7 +20,7 @@ public final class JvmOptionsPrinter {
                 .findFirst()
                 .map(role -> listServerOptions(role, arguments))
                 .orElseGet(() -> JvmOptions.listBenchOptions(arguments[0].equals("bench")))
-                .forEach(System.out::println);
+                .forEach(option -> System.out.println(LINE_PREFIX + option));
     }
 
     private static List<String> listServerOptions(Role role, String[] arguments) {

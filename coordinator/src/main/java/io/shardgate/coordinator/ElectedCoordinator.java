@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -204,6 +205,7 @@ final class ElectedCoordinator {
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
             case TransactionReport report -> statusBuilder.handleTransactionReport(report);
+            case CertificateReport report -> statusBuilder.handleCertificateReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))

@@ -19,7 +19,7 @@ public record CoordinatorProcessSettings(
         process.requireClusterSecretUnlessLoopback();
         process.requireSecretUnlessLoopback(
                 process.security().adminSecret(), "administrator secret", SecuritySettings.ADMIN_SECRET_VARIABLE);
-        process.requireSpecificAdvertisedHost();
+        process.checkAdvertisedHost();
         SecuritySettings security = process.security();
         if ((security.adminSecret() == null) != (security.clusterSecret() == null)) {
             throw new IllegalArgumentException(

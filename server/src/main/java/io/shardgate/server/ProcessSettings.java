@@ -81,11 +81,14 @@ public record ProcessSettings(
                 security.clusterSecret(), "cluster secret", SecuritySettings.CLUSTER_SECRET_VARIABLE);
     }
 
-    /** Throws for an advertised address such as 0.0.0.0, which names a different machine on each peer. */
-    void requireSpecificAdvertisedHost() {
+    /** Throws for an advertised address such as 0.0.0.0, which names a different machine on each peer, or one that the certificate lacks. */
+    void checkAdvertisedHost() {
         if (advertisedAddress.host().matches("[0.:]+")) {
             throw new IllegalArgumentException("advertisedAddress=" + advertisedAddress
                     + " is a wildcard; advertise the address that other processes connect to");
+        }
+        if (security.tls() != null) {
+            security.tls().checkHostName(advertisedAddress.host());
         }
     }
 }

@@ -1,5 +1,9 @@
 package io.shardgate.server;
 
+import java.security.cert.X509Certificate;
+import io.shardgate.transport.security.CertificatePath;
+import io.shardgate.transport.security.TlsContext;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -73,6 +77,7 @@ public abstract class ServerProcess implements AutoCloseable {
             if (settings.areLinkFaultsEnabled()) {
                 startLinkFaultAgent();
             }
+            monitorCertificate();
             startComponents(server);
             codecWarmUp.join();
         } catch (RuntimeException e) {
@@ -94,14 +99,44 @@ public abstract class ServerProcess implements AutoCloseable {
     }
 
     private void startLinkFaultAgent() {
-        NettyEnvironment environment = addResource(new NettyEnvironment(
-                "link-faults",
+        NettyEnvironment environment = createAgentEnvironment("link-faults");
+        environment.startStateMachine(() -> new LinkFaultAgent(environment, identity, settings.coordinatorAddresses()));
+    }
+
+    private void monitorCertificate() {
+        TlsContext tls = settings.security().tls();
+        CertificatePath path = tls == null ? null : tls.findCertificatePath();
+        if (path == null) {
+            registerCertificateGauge(Double.POSITIVE_INFINITY);
+            return;
+        }
+        X509Certificate certificate = path.getFirstToExpire();
+        CertificateReport report = new CertificateReport(
+                settings.nodeId(),
+                certificate.getSubjectX500Principal().toString(),
+                CertificatePath.getExpiry(certificate).toEpochMilli());
+        registerCertificateGauge((double) report.expiryMillis());
+        NettyEnvironment environment = createAgentEnvironment("certificate");
+        environment.startStateMachine(() -> new CertificateReporter(environment, settings.coordinatorAddresses(), report));
+    }
+
+    private void registerCertificateGauge(double expiryMillis) {
+        registry.createMetrics(Runnable::run)
+                .registerGauge(
+                        "shardgate_certificate_remaining_seconds",
+                        "Time until the first certificate of this process's TLS chain expires",
+                        () -> (expiryMillis - System.currentTimeMillis()) / 1000);
+    }
+
+    /** Creates an environment for reports to the coordinators, which link faults do not affect. */
+    private NettyEnvironment createAgentEnvironment(String name) {
+        return addResource(new NettyEnvironment(
+                name,
                 new ProcessIdentity(settings.nodeId(), identity.getDirectory()),
                 Service.COORDINATOR,
                 settings.createTransportSettings(),
                 new MetricRegistry(),
                 this::handleFailure));
-        environment.startStateMachine(() -> new LinkFaultAgent(environment, identity, settings.coordinatorAddresses()));
     }
 
     /** Registers {@code resource} to be closed before those that were added earlier. */

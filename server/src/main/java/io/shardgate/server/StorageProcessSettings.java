@@ -24,7 +24,7 @@ public record StorageProcessSettings(
                     "requestIdRetention=" + requestIdRetention.toMillis() + " ms must be at least 1 ms");
         }
         process.requireClusterSecretUnlessLoopback();
-        process.requireSpecificAdvertisedHost();
+        process.checkAdvertisedHost();
     }
 
     /** Uses the default schedule of the scrub. */

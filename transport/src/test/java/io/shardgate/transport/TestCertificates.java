@@ -22,7 +22,8 @@ public final class TestCertificates {
         return createSettings(parentDirectory, host, "EC");
     }
 
-    static TlsSettings createSettings(Path parentDirectory, String host, String keyAlgorithm) throws Exception {
+    /** Further options of keytool may follow the name in {@code keyAlgorithm}. */
+    public static TlsSettings createSettings(Path parentDirectory, String host, String keyAlgorithm) throws Exception {
         Path directory = Files.createTempDirectory(parentDirectory, "tls");
         Path storeFile = directory.resolve("store.p12");
         List<String> command = new ArrayList<>();

@@ -34,6 +34,25 @@ class LauncherTest {
         assertThat(runProgram(link, "--version").assertSuccess().stdout()).matches("shardgate \\d+\\.\\d+\\.\\d+\n");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "JAVA_TOOL_OPTIONS, -XX:+UseG1GC",
+        "JDK_JAVA_OPTIONS, -XX:+UseParallelGC --show-version",
+        "JAVA_TOOL_OPTIONS, -XX:+PrintCommandLineFlags"
+    })
+    void startsServerJvmWithOptionsFromTheEnvironment(String variable, String options) {
+        assertThat(runProgramWithEnvironment(Map.of(variable, options), LAUNCHER, "storage", "--help")
+                        .assertSuccess()
+                        .stdout())
+                .contains("Usage: shardgate storage");
+    }
+
+    @Test
+    void reportsJvmStartupError() {
+        runProgramWithEnvironment(Map.of("JAVA_TOOL_OPTIONS", "-agentlib:absent"), LAUNCHER, "storage", "--help")
+                .assertFailure("Could not find agent library absent", "exited with status 1");
+    }
+
     @Test
     void explainsHowToInstallJdk() throws IOException {
         for (String program : List.of("bash", "readlink")) {

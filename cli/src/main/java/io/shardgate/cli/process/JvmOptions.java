@@ -1,5 +1,6 @@
 package io.shardgate.cli.process;
 
+import java.util.regex.Pattern;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 /** Chooses the JVM options of every long-running process, for the launcher and for local clusters alike. */
 public final class JvmOptions {
     private static final String EXTRA_OPTIONS_VARIABLE = "SHARDGATE_JVM_OPTIONS";
+    private static final List<String> JVM_VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+    private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
     private static final long SMALL_HEAP_BYTES = 64 * MEBIBYTE;
 
     private JvmOptions() {}
@@ -82,7 +85,7 @@ public final class JvmOptions {
     private static List<String> completeOptions(List<String> specificOptions, String collector, List<String> extras) {
         List<String> options = new ArrayList<>(specificOptions);
         // The JVM refuses to start with two collectors.
-        if (extras.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+        if (Stream.concat(extras.stream(), JVM_VARIABLES.stream().flatMap(variable -> readOptions(variable).stream())).noneMatch(COLLECTOR_OPTION.asPredicate())) {
             options.add("-XX:+Use" + collector);
             options.add("-XX:SharedArchiveFile=" + getArchiveDirectory().resolve(collector + ".jsa"));
         }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -42,6 +43,7 @@ public final class StatusBuilder {
     private final BackupManager backups;
     private final ArchiveRestore restore;
     private final TransactionRegistry transactions;
+    private final CertificateRegistry certificates;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -64,6 +66,7 @@ public final class StatusBuilder {
             ArchiveRestore restore) {
         this.restore = restore;
         this.transactions = new TransactionRegistry(context);
+        this.certificates = new CertificateRegistry(context::getMillis);
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -81,6 +84,10 @@ public final class StatusBuilder {
         if (report.clusterId() == state.getClusterId()) {
             transactions.recordReport(report.transactions());
         }
+    }
+
+    public void handleCertificateReport(CertificateReport report) {
+        certificates.recordReport(report);
     }
 
     public ClusterStatus buildStatus() {
@@ -111,6 +118,7 @@ public final class StatusBuilder {
 
     private List<String> listProblems() {
         List<String> problems = new ArrayList<>(restore.listProblems());
+        problems.addAll(certificates.listProblems(context.getWallClockMillis()));
         if (!state.isInitialized()) {
             problems.add("the cluster is not initialized");
         }

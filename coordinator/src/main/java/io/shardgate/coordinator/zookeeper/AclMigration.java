@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -19,14 +18,12 @@ import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
-import org.apache.zookeeper.data.Id;
-import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Transfers the nodes in an existing ensemble to a changed cluster secret. The data directory keeps the last credential that had
- * access, because only that can change the ACL.
+ * Transfers the nodes in an existing ensemble to a changed cluster secret, only with an ACL that the server has derived from the new
+ * credential. The data directory keeps the last credential that had access, because only that can change the ACL.
  */
 final class AclMigration {
     private static final Logger LOGGER = LoggerFactory.getLogger(AclMigration.class);
@@ -54,28 +51,25 @@ final class AclMigration {
     }
 
     private static boolean tryMigration(ZooKeeperSettings settings, byte[] formerCredential) throws Exception {
-        String digest = DigestAuthenticationProvider.generateDigest(ZooKeeperClients.getCredential(settings));
-        // ZooKeeper calls contains(null), which an immutable list refuses.
-        List<ACL> acl = Arrays.asList(new ACL(ZooDefs.Perms.ALL, new Id("digest", digest)));
-        try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {
-            client.start();
-            client.blockUntilConnected();
-            ZooKeeper handle = client.getZookeeperClient().getZooKeeper();
+        try (CuratorFramework client = ZooKeeperClients.createClient(settings);
+                CuratorFramework voterClient = ZooKeeperClients.createClient(settings)) {
+            ZooKeeper handle = connectClient(client);
+            ZooKeeper voter = connectClient(voterClient);
             if (formerCredential.length > 0) {
                 handle.addAuthInfo("digest", formerCredential);
             }
-            String votesPath = VOTES_PREFIX + UUID.nameUUIDFromBytes(digest.getBytes(UTF_8));
+            String votesPath = VOTES_PREFIX + ZooKeeperSecurity.deriveKey(settings, "votes");
             while (!hasAccess(handle)) {
                 LOGGER.error(
                         "ZooKeeper's path={} belongs to another cluster secret; restore that secret, or start a coordinator"
                                 + " that last ran with it",
                         ROOT_PATH);
-                tryVote(settings, handle, votesPath);
+                tryVote(settings, voter, votesPath);
                 Thread.sleep(RETRY_INTERVAL);
             }
             if (formerCredential.length > 0 && handle.exists(ROOT_PATH, false) != null) {
                 createVotesNode(handle, votesPath);
-                migrateNodes(settings, handle, votesPath, acl);
+                migrateNodes(settings, handle, voter, votesPath);
                 ZKUtil.deleteRecursive(handle, votesPath, 0);
             }
             return true;
@@ -83,6 +77,12 @@ final class AclMigration {
             LOGGER.warn("cannot check the ACL of path={}: {}", ROOT_PATH, e.getMessage());
             return false;
         }
+    }
+
+    private static ZooKeeper connectClient(CuratorFramework client) throws Exception {
+        client.start();
+        client.blockUntilConnected();
+        return client.getZookeeperClient().getZooKeeper();
     }
 
     private static boolean hasAccess(ZooKeeper handle) throws KeeperException, InterruptedException {
@@ -122,7 +122,7 @@ final class AclMigration {
             throws KeeperException, InterruptedException {
         try {
             handle.create(
-                    votesPath + "/" + settings.advertisedAddress(),
+                    getVotePath(settings, votesPath),
                     new byte[0],
                     ZooDefs.Ids.CREATOR_ALL_ACL,
                     CreateMode.EPHEMERAL);
@@ -133,11 +133,22 @@ final class AclMigration {
         }
     }
 
-    /** Returns once this coordinator or another has given {@code acl} to every node. */
-    private static void migrateNodes(ZooKeeperSettings settings, ZooKeeper handle, String votesPath, List<ACL> acl)
+    private static String getVotePath(ZooKeeperSettings settings, String votesPath) {
+        return votesPath + "/" + settings.advertisedAddress();
+    }
+
+    /**
+     * Returns once this coordinator or another has given every node to the new credential. {@code voter} has only that credential, so
+     * the ACL of its vote holds the digest in the server's algorithm, which a client cannot query.
+     */
+    private static void migrateNodes(ZooKeeperSettings settings, ZooKeeper handle, ZooKeeper voter, String votesPath)
             throws KeeperException, InterruptedException {
+        tryVote(settings, voter, votesPath);
+        // ZooKeeper calls contains(null), which an immutable list refuses.
+        List<ACL> acl = new ArrayList<>(voter.getACL(getVotePath(settings, votesPath), null));
+        acl.removeIf(entry -> !entry.getId().getScheme().equals("digest"));
         while (!handle.getACL(ROOT_PATH, null).equals(acl)) {
-            tryVote(settings, handle, votesPath);
+            tryVote(settings, voter, votesPath);
             List<String> paths = listPaths(handle);
             if (mayMigrate(settings, paths, handle.getChildren(votesPath, false).size())) {
                 // The root is last, so its ACL shows that the migration is complete.

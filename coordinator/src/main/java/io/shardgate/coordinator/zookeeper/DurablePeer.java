@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -23,14 +24,19 @@ import org.jspecify.annotations.Nullable;
  * UnauthenticatedSockets}.
  */
 final class DurablePeer extends QuorumPeer {
+    /** Bound while a thread opens an election connection, whose first message tells the peer where to connect back. */
+    private static final ScopedValue<MultipleAddresses> ANNOUNCED_ADDRESS = ScopedValue.newInstance();
+
     /** An epoch was accepted since the start of this process. */
     volatile boolean hasAcceptedEpoch;
 
     private final DurableSnapshotLog files;
+    private final MultipleAddresses advertisedElectionAddress;
     private final Consumer<DurablePeer> startListener;
     private @Nullable ServerCnxnFactory clientFactory;
 
-    DurablePeer(DurableSnapshotLog files, Consumer<DurablePeer> startListener) throws SaslException {
+    DurablePeer(DurableSnapshotLog files, EnsembleMember advertisedMember, Consumer<DurablePeer> startListener) throws SaslException {
+        this.advertisedElectionAddress = new MultipleAddresses(advertisedMember.getUnresolvedElectionAddress());
         this.files = files;
         this.startListener = startListener;
     }
@@ -85,6 +91,12 @@ final class DurablePeer extends QuorumPeer {
                 new BoundedAuthServer(quorumServerLoginContext));
     }
 
+    /** ZooKeeper both binds and announces this address. Only the advertised one is reachable, and named by the certificate. */
+    @Override
+    public MultipleAddresses getElectionAddress() {
+        return ANNOUNCED_ADDRESS.isBound() ? ANNOUNCED_ADDRESS.get() : super.getElectionAddress();
+    }
+
     /** ZooKeeper's own manager shares 20 threads between unauthenticated connections and its outbound ones. */
     @Override
     public QuorumCnxManager createCnxnManager() {
@@ -100,6 +112,12 @@ final class DurablePeer extends QuorumPeer {
                     getQuorumListenOnAllIPs(),
                     quorumCnxnThreadsSize,
                     true) {
+                @Override
+                public void initiateConnection(MultipleAddresses peerAddress, Long peerId) {
+                    ScopedValue.where(ANNOUNCED_ADDRESS, advertisedElectionAddress)
+                            .run(() -> super.initiateConnection(peerAddress, peerId));
+                }
+
                 @Override
                 public void receiveConnectionAsync(Socket socket) {
                     sockets.startAuthentication(socket, () -> receiveConnection(socket));

@@ -70,7 +70,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         ZooKeeperSecurity.configureSasl(settings);
         files = new DurableSnapshotLog(directory, progress, progressListener);
         try {
-            peer = new Launcher(files).launchPeer(config);
+            peer = new Launcher(files, EnsembleMember.getAdvertisedMember(settings)).launchPeer(config);
         } catch (CompletionException e) {
             EnsembleMember self = EnsembleMember.getListeningMember(settings);
             throw new IOException(
@@ -145,7 +145,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         properties.putAll(FIXED_PROPERTIES);
         properties.setProperty("dataDir", directory.toString());
         for (int index = 0; index < addresses.size(); index++) {
-            // ZooKeeper binds to the address in its own entry.
+            // ZooKeeper binds to the address in its own entry. DurablePeer announces the advertised one.
             EnsembleMember member =
                     index == ownIndex && !self.isWildcard() ? self : EnsembleMember.parseAddress(addresses.get(index));
             properties.setProperty("server." + (index + 1), member.formatServerEntry());
@@ -180,8 +180,10 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private static final class Launcher extends QuorumPeerMain {
         private final CompletableFuture<DurablePeer> startedPeer = new CompletableFuture<>();
         private final DurableSnapshotLog files;
+        private final EnsembleMember advertisedMember;
 
-        Launcher(DurableSnapshotLog files) {
+        Launcher(DurableSnapshotLog files, EnsembleMember advertisedMember) {
+            this.advertisedMember = advertisedMember;
             this.files = files;
         }
 
@@ -198,7 +200,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
         @Override
         protected QuorumPeer getQuorumPeer() throws SaslException {
-            return new DurablePeer(files, startedPeer::complete);
+            return new DurablePeer(files, advertisedMember, startedPeer::complete);
         }
     }
 }

@@ -49,7 +49,11 @@ record EnsembleMember(String host, int basePort) {
 
     /** Returns the host with the quorum port and the election port. */
     String formatServerEntry() {
-        return formatHost() + ":" + (basePort + 3) + ":" + (basePort + 4);
+        return formatHost() + ":" + (basePort + 3) + ":" + getUnresolvedElectionAddress().getPort();
+    }
+
+    InetSocketAddress getUnresolvedElectionAddress() {
+        return InetSocketAddress.createUnresolved(formatHost(), basePort + 4);
     }
 
     InetSocketAddress getProbeAddress() {

@@ -16,11 +16,15 @@ final class PartitionProxy implements Closeable {
     private volatile AtomicBoolean isInterrupted = new AtomicBoolean();
 
     void forwardPort(int listenPort, int targetPort) throws IOException {
+        forwardPort(listenPort, InetAddress.getLoopbackAddress().getHostAddress(), targetPort);
+    }
+
+    void forwardPort(int listenPort, String targetHost, int targetPort) throws IOException {
         ServerSocket listener = new ServerSocket(listenPort, 0, InetAddress.getLoopbackAddress());
         sockets.add(listener);
         Thread.startVirtualThread(() -> {
             while (!listener.isClosed()) {
-                acceptConnection(listener, targetPort);
+                acceptConnection(listener, targetHost, targetPort);
             }
         });
     }
@@ -40,11 +44,11 @@ final class PartitionProxy implements Closeable {
         }
     }
 
-    private void acceptConnection(ServerSocket listener, int targetPort) {
+    private void acceptConnection(ServerSocket listener, String targetHost, int targetPort) {
         try {
             Socket client = listener.accept();
             sockets.add(client);
-            Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+            Socket server = new Socket(targetHost, targetPort);
             sockets.add(server);
             AtomicBoolean isSilent = isInterrupted;
             Thread.startVirtualThread(() -> copyBytes(client, server, isSilent));

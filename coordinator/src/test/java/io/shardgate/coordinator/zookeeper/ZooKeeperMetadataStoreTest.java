@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import org.apache.zookeeper.server.ZooKeeperServerMain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -203,6 +204,64 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
                         .untilAsserted(
                                 () -> assertThat(tenant.contentsAtElection).isNotNull());
             }
+        }
+    }
+
+    /** The algorithm is constant in a JVM, so the server runs in another process. */
+    @Test
+    void secretChangesOnAServerWithAnotherDigestAlgorithm() throws Exception {
+        Process server = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx128m",
+                        "-Dzookeeper.DigestAuthenticationProvider.digestAlg=SHA-256",
+                        "-Dzookeeper.admin.enableServer=false",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ZooKeeperServerMain.class.getName(),
+                        Files.writeString(
+                                        directory.resolve("zoo.cfg"),
+                                        "clientPortAddress=%s\nclientPort=%d\ndataDir=%s\n"
+                                                .formatted(HOST, basePort, directory.resolve("server")))
+                                .toString())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("server.log").toFile())
+                .start();
+        try {
+            ZooKeeperSettings former = createSettings(0, 1, HOST + ":" + basePort, "former secret", null);
+            for (ZooKeeperSettings settings : List.of(former, replaceSecret(former, "new secret"))) {
+                try (TestCandidate tenant = new TestCandidate(settings)) {
+                    createAwait().untilAsserted(() -> assertThat(tenant.writeEntries(Map.of("a", "1"))).isTrue());
+                }
+            }
+        } finally {
+            server.destroyForcibly().waitFor();
+        }
+    }
+
+    /** The certificate names only the advertised host. The peers connect back to the member with the lowest ID. */
+    @Test
+    void restartedMemberRejoinsWithTlsAtItsAdvertisedAddress() throws Exception {
+        TlsKeys tls = createTlsKeys();
+        String listenHost = "127.0.0.2";
+        ZooKeeperSettings direct = createSettings(0, 3, null, "secret", tls);
+        int listenPort = basePort + 3 * PORTS_PER_MEMBER;
+        ZooKeeperSettings proxied = new ZooKeeperSettings(
+                direct.dataDirectory(), listenHost, listenPort, direct.advertisedAddress(), direct.coordinatorAddresses(), null, "secret", tls);
+        try (PartitionProxy proxy = new PartitionProxy()) {
+            for (int portOffset = 3; portOffset < PORTS_PER_MEMBER; portOffset++) {
+                proxy.forwardPort(basePort + portOffset, listenHost, listenPort + portOffset);
+            }
+            TestCandidate first = startCandidate(proxied);
+            startMember(1, 3, "secret", tls);
+            startMember(2, 3, "secret", tls);
+            awaitElected(3);
+            stopCandidate(first);
+            writeEntries(2, Map.of("a", "1"));
+
+            startCandidate(proxied);
+
+            awaitElected(3);
+            assertThat(readLocalEntry(proxied, "a")).isEqualTo("1");
         }
     }
 

@@ -39,6 +39,10 @@ public sealed interface MapMessage extends Message {
     @Tag(135)
     record RouterHeartbeat(@Tag(1) String routerId, @Tag(2) boolean isStopping) implements MapMessage {}
 
+    /** Tells every coordinator that a TLS certificate of a process expires soon, or has expired. It has no answer. */
+    @Tag(value = 136, level = 4)
+    record CertificateReport(@Tag(1) String nodeId, @Tag(2) String subject, @Tag(3) long expiryMillis) implements MapMessage {}
+
     /**
      * The routes that changed after {@code baseVersion}, or, if that is 0, all routes of the buckets whose checksums
      * differ from the subscription's. {@code streamId} changes with each coordinator election. Within one stream, a

@@ -101,7 +101,14 @@ public enum NativeLibrary {
     }
 
     private static void loadFromDirectory(Path parent) {
-        loadLibraries(library -> library.loadFile(library.extractLibrary(parent)));
+        loadLibraries(library -> {
+            try {
+                library.loadFile(library.extractLibrary(parent));
+            } catch (IOException | UnsatisfiedLinkError e) {
+                LOGGER.warn("cannot load library={} from directory={}, loading it from memory: {}", library, parent, e.toString());
+                library.loadFromMemory();
+            }
+        });
     }
 
     private static synchronized void loadLibraries(Loader loader) {
@@ -217,6 +224,12 @@ public enum NativeLibrary {
         UserPrincipal user = Files.getOwner(probePath);
         Files.delete(probePath);
         Path directory = parent.resolve(prefix + "-" + user.getName()).toAbsolutePath();
+        if (isGroupAccessible(directory, user)) {
+            for (Path file : DurableFiles.listDirectory(directory)) {
+                Files.deleteIfExists(file);
+            }
+            Files.deleteIfExists(directory);
+        }
         Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
         PosixFileAttributes attributes =
                 Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
@@ -227,5 +240,17 @@ public enum NativeLibrary {
                     "directory=" + directory + " must belong to user=" + user.getName() + " with mode 0700");
         }
         return directory;
+    }
+
+    /** Kubernetes' {@code fsGroup} gives the group access to a whole volume at each mount. The files are then no longer trusted. */
+    private static boolean isGroupAccessible(Path directory, UserPrincipal owner) throws IOException {
+        if (!Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+            return false;
+        }
+        PosixFileAttributes attributes =
+                Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        return attributes.owner().equals(owner)
+                && attributes.permissions().contains(PosixFilePermission.GROUP_READ)
+                && !attributes.permissions().contains(PosixFilePermission.OTHERS_WRITE);
     }
 }

@@ -148,4 +148,18 @@ class StoreCatalogTest {
         Files.setPosixFilePermissions(libraryDirectory, PosixFilePermissions.fromString("rwxrwxrwx"));
         assertThatThrownBy(() -> NativeLibrary.ROCKSDB.extractLibrary(parent)).hasMessageContaining("mode 0700");
     }
+
+    @Test
+    void replacesNativeLibraryInGroupWritableDirectory(@TempDir Path parent) throws IOException {
+        Path libraryDirectory = NativeLibrary.ROCKSDB.extractLibrary(parent);
+        Path library = listFiles(libraryDirectory, "").getFirst();
+        Path formerLibrary = Files.createLink(parent.resolve("former"), library);
+        Files.setPosixFilePermissions(libraryDirectory, PosixFilePermissions.fromString("rwxrwx---"));
+
+        assertThat(NativeLibrary.ROCKSDB.extractLibrary(parent)).isEqualTo(libraryDirectory);
+
+        assertThat(Files.getPosixFilePermissions(libraryDirectory)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        assertThat(Files.isSameFile(library, formerLibrary)).isFalse();
+        assertThat(Files.mismatch(library, formerLibrary)).isEqualTo(-1);
+    }
 }

@@ -1,5 +1,8 @@
 package io.shardgate.transport.http;
 
+import io.shardgate.transport.security.TlsContext;
+import java.time.Instant;
+import java.util.Optional;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -86,6 +89,12 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private CompletableFuture<HttpPage> checkReadiness() {
+        Optional<String> certificateProblem = Optional.ofNullable(settings.security().tls())
+                .map(TlsContext::findCertificatePath)
+                .flatMap(path -> path.findValidityProblem(Instant.now()));
+        if (certificateProblem.isPresent()) {
+            return CompletableFuture.completedFuture(HttpPage.createText(503, "not ready: " + certificateProblem.get()));
+        }
         return readinessCheck
                 .get()
                 .exceptionally(_ -> false)

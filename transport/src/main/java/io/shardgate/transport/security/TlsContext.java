@@ -1,5 +1,13 @@
 package io.shardgate.transport.security;
 
+import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.file.Path;
+import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.channel.Channel;
@@ -22,6 +30,7 @@ public final class TlsContext {
     private final SslContext clientContext;
     private final SslContext jdkClientContext;
     private final @Nullable SslContext serverContext;
+    private final @Nullable CertificatePath certificatePath;
 
     public TlsContext(TlsSettings settings) {
         this.settings = settings;
@@ -29,8 +38,16 @@ public final class TlsContext {
         if (settings.certificateFile() == null || settings.keyFile() == null) {
             clientContext = jdkClientContext;
             serverContext = null;
+            certificatePath = null;
         } else {
             List<X509Certificate> chain = PemFiles.readCertificates(settings.certificateFile());
+            certificatePath = new CertificatePath(
+                    chain, settings.caFile() == null ? listDefaultTrustAnchors() : PemFiles.readCertificates(settings.caFile()));
+            Instant now = Instant.now();
+            certificatePath.findValidityProblem(now).ifPresent(problem -> {
+                throw new IllegalArgumentException(
+                        "TLS file " + settings.certificateFile() + ": " + problem + "; this host's time is " + now);
+            });
             SslProvider provider = selectProvider(chain.getFirst().getPublicKey());
             clientContext = buildClientContext(provider);
             serverContext = buildContext(
@@ -48,6 +65,16 @@ public final class TlsContext {
                 || (key instanceof ECPublicKey curveKey
                         && curveKey.getParams().getCurve().getField().getFieldSize() <= 384);
         return isSupportedKey && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+    }
+
+    private static List<X509Certificate> listDefaultTrustAnchors() {
+        try {
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init((KeyStore) null);
+            return List.of(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot read the JDK's trust store: " + e, e);
+        }
     }
 
     private SslContext buildClientContext(SslProvider provider) {
@@ -71,6 +98,11 @@ public final class TlsContext {
         return settings;
     }
 
+    /** Returns null if the settings have no certificate. */
+    public @Nullable CertificatePath findCertificatePath() {
+        return certificatePath;
+    }
+
     /** Returns the context for accepted connections, or throws if the settings have no certificate. */
     public SslContext getServerContext() {
         if (serverContext == null) {
@@ -82,6 +114,47 @@ public final class TlsContext {
     /** Returns the trust settings for JDK clients, such as {@code java.net.http.HttpClient}. */
     public SSLContext getJdkClientContext() {
         return ((JdkSslContext) jdkClientContext).context();
+    }
+
+    /** Throws if a peer that trusts the certificate would refuse it for {@code host}. A handshake in memory applies the peer's rules. */
+    public void checkHostName(String host) {
+        Path file = settings.certificateFile();
+        if (file == null) {
+            return;
+        }
+        X509Certificate certificate = PemFiles.readCertificates(file).getFirst();
+        SslContext context = buildContext(
+                SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").trustManager(certificate),
+                selectProvider(certificate.getPublicKey()));
+        EmbeddedChannel server = new EmbeddedChannel();
+        EmbeddedChannel client = new EmbeddedChannel();
+        try {
+            addHandlerWithoutTimeout(server, getServerContext().newHandler(server.alloc()));
+            addHandlerWithoutTimeout(client, context.newHandler(client.alloc(), host, 0));
+            while (!client.outboundMessages().isEmpty()) {
+                server.writeInbound(client.<Object>readOutbound());
+                while (!server.outboundMessages().isEmpty()) {
+                    client.writeInbound(server.<Object>readOutbound());
+                }
+            }
+        } catch (RuntimeException e) {
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            throw new IllegalArgumentException(
+                    "TLS file " + file + " is not valid for the advertised host=" + host + ": " + cause.getMessage(), e);
+        } finally {
+            for (EmbeddedChannel channel : List.of(client, server)) {
+                var _ = channel.close();
+                channel.releaseOutbound();
+            }
+        }
+    }
+
+    private static void addHandlerWithoutTimeout(Channel channel, SslHandler handler) {
+        handler.setHandshakeTimeoutMillis(0);
+        channel.pipeline().addFirst(handler);
     }
 
     public void addServerHandler(Channel channel) {
