@@ -13,6 +13,7 @@ import io.shardgate.cli.admin.MoveCommand;
 import io.shardgate.cli.admin.NodeCommand;
 import io.shardgate.cli.admin.PoolCommand;
 import io.shardgate.cli.admin.ShardCommand;
+import io.shardgate.cli.admin.SplitCommand;
 import io.shardgate.cli.admin.StatusCommand;
 import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
@@ -58,6 +59,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             StatusCommand.class,
             LocateCommand.class,
             MoveCommand.class,
+            SplitCommand.class,
             BalancerCommand.class,
             PoolCommand.class,
             GroupCommand.class,

@@ -176,8 +176,12 @@ final class CallDispatcher {
         }
     }
 
-    void handlePoolList(RespReplyParser reply) {
-        identity.readPools(reply);
+    void handleTopologyPush(RespReplyParser push) {
+        if ("shard".equals(push.readString())) {
+            identity.learnShard(Math.toIntExact(push.readInteger()));
+        } else {
+            identity.readPools(push);
+        }
     }
 
     void handleHandshake(RouterConnection connection, RespReplyParser reply) {

@@ -269,6 +269,8 @@ public final class AdminService {
             case DrainGroup drain -> moves.drainGroup(drain);
             case CancelDrain cancel -> moves.cancelDrain(cancel);
             case MoveShard move -> moves.moveShard(requestId, move);
+            case AdminCommand.SplitShard split -> moves.splitShard(requestId, split.shardId());
+            case AdminCommand.SetAutomaticSplits set -> balancer.setAutomaticSplits(set.isEnabled());
             case GetMove get -> moves.getMove(get.moveId());
             case AwaitMove await -> moves.getMove(await.moveId());
             case ListMoves _ -> moves.listMoves();
@@ -285,7 +287,7 @@ public final class AdminService {
     /** Returns whether the command would draw a wrong conclusion from a node that has not reported yet. */
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
-            case AdminCommand.RestoreArchive _ -> true;
+            case AdminCommand.RestoreArchive _, AdminCommand.SplitShard _ -> true;
             case AdminCommand.RebalanceGroups _ -> true;
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case ResolveShard _, ResumeGroups _ -> true;

@@ -36,6 +36,9 @@ public final class FormatLevels {
     /** The first level with key locks, intents and decisions. */
     public static final int TRANSACTIONS = 4;
 
+    /** The first level at which a shard may be split. */
+    public static final int SHARD_SPLITS = 4;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

@@ -1,5 +1,7 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
@@ -99,5 +101,15 @@ record ShardCommand(int shardId, DataCommand command) {
                     : new CommandException(ScanCursors.INVALID_CURSOR_ERROR);
         }
         return pools.getPool(poolIndex);
+    }
+
+    /** Returns the highest entry of {@code token} for the command's slots, or for the first slot of a transaction. For a single slot, it does not depend on the known splits. */
+    long findTokenSequence(SessionToken token, PoolTable pools) {
+        DataCommand home = command.hasSingleSlot() || command.steps().isEmpty()
+                ? command
+                : command.steps().getFirst();
+        return token.findMaxSequence(entryId -> entryId == shardId
+                || (ShardIds.haveCommonSlots(entryId, shardId)
+                        && (!home.hasSingleSlot() || pools.getSlots(entryId).containsSlot(home.slot()))));
     }
 }

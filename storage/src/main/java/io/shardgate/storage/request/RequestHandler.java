@@ -13,6 +13,8 @@ import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.log.ShardWrite;
@@ -185,7 +187,9 @@ public final class RequestHandler {
     public void handlePing(Peer sender, Ping ping) {
         ReadFloor floor = ping.floor();
         if (floor != null && floor.clusterId() == data.member().getClusterId()) {
-            announcedFloorsByShardId.merge(floor.shardId(), floor.sequence(), Math::max);
+            // This member may have yet to apply the split.
+            ShardIds.streamPath(floor.shardId())
+                    .forEach(shardId -> announcedFloorsByShardId.merge(shardId, floor.sequence(), Math::max));
         }
         if (ping.abandonedCallId() != 0) {
             plainWrites.recordAbandonment(sender, ping.abandonedCallId());
@@ -311,6 +315,7 @@ public final class RequestHandler {
                             shard,
                             () -> serving == current
                                     && shard.getPhase() == ShardPhase.OWNED
+                                    && !shard.isSplitAppended()
                                     && shard.hasTwoCopies()
                                     && !isHoldingWrites()
                                     && context.space().getGroupLevel() != SpaceLevel.FULL
@@ -383,11 +388,11 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (call.isExpired(nowNanos)) {
             responder.sendRefusal(call, RefusalReason.EXPIRED);
-        } else if (epochOrder > 0 || isHoldingWrites()) {
+        } else if (epochOrder > 0 || isHoldingWrites() || shard.isSplitAppended()) {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
         } else if (shard.isSequenceLost(request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (request.tokenSequence()
+        } else if (FoldedSequences.getRequiredSequence(request.tokenSequence())
                 > (shard.getRestartSequence() == 0 ? shard.getReplica().getAppendedSequence() : shard.getSequence())) {
             // A restart skip refuses tokens only once it has committed.
             confirmations.addCall(call);
@@ -528,7 +533,7 @@ public final class RequestHandler {
 
     /** A copied store may be ahead of the log, but only the log tells whether a forced recovery has skipped the token. */
     private static boolean hasReachedToken(ShardState shard, DataRequest request) {
-        return shard.getSequence() >= request.tokenSequence();
+        return shard.getSequence() >= FoldedSequences.getRequiredSequence(request.tokenSequence());
     }
 
     /** Returns whether the node knows another owner, of a generation at least as new as the router's. */

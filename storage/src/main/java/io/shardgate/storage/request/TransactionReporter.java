@@ -96,6 +96,7 @@ final class TransactionReporter {
         return !hasRows(shard)
                 ? Stream.empty()
                 : shard.getReplica().getTransactions().listRows().stream()
+                        .filter(row -> !TransactionRows.isForeign(row.key(), data.getSlots(shard.getShardId())))
                         .map(row -> TransactionRows.describeIfOverdue(
                                 shard.getShardId(),
                                 row.key(),

@@ -8,6 +8,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.ArrayList;
@@ -39,6 +40,12 @@ public final class ShardState {
 
     /** The last term in which this member appended a restart skip. It is neither logged nor saved. */
     private long skipTerm;
+    /** This member has appended the shard's Split as the present primary. It is neither logged nor saved. */
+    boolean isSplitAppended;
+
+    /** This member has found the trim complete as a primary. It is neither logged nor saved. */
+    private boolean isTrimmed;
+
     /** The unfinished move into or out of the group. */
     @Nullable
     MovePlan plan;
@@ -173,6 +180,29 @@ public final class ShardState {
     /** Returns whether {@code moveId} is unfinished and the shard is in {@code expectedPhase}. */
     public boolean isInMove(long moveId, ShardPhase expectedPhase) {
         return phase == expectedPhase && plan != null && plan.moveId() == moveId;
+    }
+
+    /** Returns whether a Split of {@code expectedRoute} would take effect. */
+    public boolean canSplit(ShardRoute expectedRoute) {
+        return phase == ShardPhase.OWNED && route.equals(expectedRoute);
+    }
+
+    /** Returns whether no further write of the shard may be appended. */
+    public boolean isSplitAppended() {
+        return isSplitAppended;
+    }
+
+    public void markSplitAppended() {
+        isSplitAppended = true;
+    }
+
+    /** Returns whether the store may have rows of other slots. Only a primary learns that it has none. */
+    public boolean isTrimPending() {
+        return !isTrimmed && !ShardIds.isRoot(getShardId());
+    }
+
+    public void markTrimmed() {
+        isTrimmed = true;
     }
 
     public long getPinIndex() {
