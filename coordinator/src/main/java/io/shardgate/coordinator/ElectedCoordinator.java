@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -54,6 +53,7 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;

@@ -1,12 +1,9 @@
 package io.shardgate.server;
 
-import java.security.cert.X509Certificate;
-import io.shardgate.transport.security.CertificatePath;
-import io.shardgate.transport.security.TlsContext;
-import io.shardgate.core.message.MapMessage.CertificateReport;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.topology.Location;
 import io.shardgate.storage.log.ControlEntry;
@@ -18,6 +15,9 @@ import io.shardgate.transport.ProcessIdentity;
 import io.shardgate.transport.Service;
 import io.shardgate.transport.http.HttpServer;
 import io.shardgate.transport.metrics.MetricRegistry;
+import io.shardgate.transport.security.CertificatePath;
+import io.shardgate.transport.security.TlsContext;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -117,7 +117,8 @@ public abstract class ServerProcess implements AutoCloseable {
                 CertificatePath.getExpiry(certificate).toEpochMilli());
         registerCertificateGauge((double) report.expiryMillis());
         NettyEnvironment environment = createAgentEnvironment("certificate");
-        environment.startStateMachine(() -> new CertificateReporter(environment, settings.coordinatorAddresses(), report));
+        environment.startStateMachine(
+                () -> new CertificateReporter(environment, settings.coordinatorAddresses(), report));
     }
 
     private void registerCertificateGauge(double expiryMillis) {

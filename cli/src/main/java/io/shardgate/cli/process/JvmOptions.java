@@ -1,6 +1,5 @@
 package io.shardgate.cli.process;
 
-import java.util.regex.Pattern;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 
@@ -9,13 +8,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Chooses the JVM options of every long-running process, for the launcher and for local clusters alike. */
 public final class JvmOptions {
     private static final String EXTRA_OPTIONS_VARIABLE = "SHARDGATE_JVM_OPTIONS";
     private static final List<String> JVM_VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
-    private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
+    private static final Pattern COLLECTOR_OPTION =
+            Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
     private static final long SMALL_HEAP_BYTES = 64 * MEBIBYTE;
 
     private JvmOptions() {}
@@ -85,7 +86,8 @@ public final class JvmOptions {
     private static List<String> completeOptions(List<String> specificOptions, String collector, List<String> extras) {
         List<String> options = new ArrayList<>(specificOptions);
         // The JVM refuses to start with two collectors.
-        if (Stream.concat(extras.stream(), JVM_VARIABLES.stream().flatMap(variable -> readOptions(variable).stream())).noneMatch(COLLECTOR_OPTION.asPredicate())) {
+        if (Stream.concat(extras.stream(), JVM_VARIABLES.stream().flatMap(variable -> readOptions(variable).stream()))
+                .noneMatch(COLLECTOR_OPTION.asPredicate())) {
             options.add("-XX:+Use" + collector);
             options.add("-XX:SharedArchiveFile=" + getArchiveDirectory().resolve(collector + ".jsa"));
         }

@@ -25,7 +25,9 @@ final class CertificateRegistry {
     }
 
     List<String> listProblems(long wallClockMillis) {
-        entriesByNodeId.values().removeIf(entry -> millisClock.getAsLong() - entry.receivedMillis() >= RETENTION_MILLIS);
+        entriesByNodeId
+                .values()
+                .removeIf(entry -> millisClock.getAsLong() - entry.receivedMillis() >= RETENTION_MILLIS);
         return entriesByNodeId.values().stream()
                 .map(Entry::report)
                 .map(report -> "the TLS certificate " + report.subject() + " of " + report.nodeId()

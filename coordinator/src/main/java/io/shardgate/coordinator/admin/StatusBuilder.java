@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -24,6 +23,7 @@ import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.DataMessage.TransactionReport;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.PoolTable;

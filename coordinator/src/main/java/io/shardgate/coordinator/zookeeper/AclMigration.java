@@ -122,10 +122,7 @@ final class AclMigration {
             throws KeeperException, InterruptedException {
         try {
             handle.create(
-                    getVotePath(settings, votesPath),
-                    new byte[0],
-                    ZooDefs.Ids.CREATOR_ALL_ACL,
-                    CreateMode.EPHEMERAL);
+                    getVotePath(settings, votesPath), new byte[0], ZooDefs.Ids.CREATOR_ALL_ACL, CreateMode.EPHEMERAL);
         } catch (KeeperException.NodeExistsException
                 | KeeperException.NoNodeException
                 | KeeperException.NoAuthException e) {

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.zookeeper;
 
-import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -14,6 +13,7 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
@@ -35,7 +35,8 @@ final class DurablePeer extends QuorumPeer {
     private final Consumer<DurablePeer> startListener;
     private @Nullable ServerCnxnFactory clientFactory;
 
-    DurablePeer(DurableSnapshotLog files, EnsembleMember advertisedMember, Consumer<DurablePeer> startListener) throws SaslException {
+    DurablePeer(DurableSnapshotLog files, EnsembleMember advertisedMember, Consumer<DurablePeer> startListener)
+            throws SaslException {
         this.advertisedElectionAddress = new MultipleAddresses(advertisedMember.getUnresolvedElectionAddress());
         this.files = files;
         this.startListener = startListener;

@@ -49,7 +49,8 @@ record EnsembleMember(String host, int basePort) {
 
     /** Returns the host with the quorum port and the election port. */
     String formatServerEntry() {
-        return formatHost() + ":" + (basePort + 3) + ":" + getUnresolvedElectionAddress().getPort();
+        return formatHost() + ":" + (basePort + 3) + ":"
+                + getUnresolvedElectionAddress().getPort();
     }
 
     InetSocketAddress getUnresolvedElectionAddress() {

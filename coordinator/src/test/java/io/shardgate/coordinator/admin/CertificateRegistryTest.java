@@ -15,7 +15,9 @@ class CertificateRegistryTest {
 
         nowMillis = 9_999;
         assertThat(registry.listProblems(59_000))
-                .singleElement().asString().contains("CN=node of storage-0-1 expires at 1970-01-01T00:01:00Z");
+                .singleElement()
+                .asString()
+                .contains("CN=node of storage-0-1 expires at 1970-01-01T00:01:00Z");
         assertThat(registry.listProblems(61_000)).singleElement().asString().contains("expired at");
 
         nowMillis = 10_000;

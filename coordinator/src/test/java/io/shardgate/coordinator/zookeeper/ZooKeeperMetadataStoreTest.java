@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.zookeeper;
 
-import org.apache.zookeeper.server.ZooKeeperServerMain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.ZooKeeperServerMain;
 import org.junit.jupiter.api.Test;
 
 class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
@@ -230,7 +230,9 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
             ZooKeeperSettings former = createSettings(0, 1, HOST + ":" + basePort, "former secret", null);
             for (ZooKeeperSettings settings : List.of(former, replaceSecret(former, "new secret"))) {
                 try (TestCandidate tenant = new TestCandidate(settings)) {
-                    createAwait().untilAsserted(() -> assertThat(tenant.writeEntries(Map.of("a", "1"))).isTrue());
+                    createAwait()
+                            .untilAsserted(() -> assertThat(tenant.writeEntries(Map.of("a", "1")))
+                                    .isTrue());
                 }
             }
         } finally {
@@ -246,7 +248,14 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
         ZooKeeperSettings direct = createSettings(0, 3, null, "secret", tls);
         int listenPort = basePort + 3 * PORTS_PER_MEMBER;
         ZooKeeperSettings proxied = new ZooKeeperSettings(
-                direct.dataDirectory(), listenHost, listenPort, direct.advertisedAddress(), direct.coordinatorAddresses(), null, "secret", tls);
+                direct.dataDirectory(),
+                listenHost,
+                listenPort,
+                direct.advertisedAddress(),
+                direct.coordinatorAddresses(),
+                null,
+                "secret",
+                tls);
         try (PartitionProxy proxy = new PartitionProxy()) {
             for (int portOffset = 3; portOffset < PORTS_PER_MEMBER; portOffset++) {
                 proxy.forwardPort(basePort + portOffset, listenHost, listenPort + portOffset);

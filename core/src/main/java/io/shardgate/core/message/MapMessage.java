@@ -41,7 +41,10 @@ public sealed interface MapMessage extends Message {
 
     /** Tells every coordinator that a TLS certificate of a process expires soon, or has expired. It has no answer. */
     @Tag(value = 136, level = 4)
-    record CertificateReport(@Tag(1) String nodeId, @Tag(2) String subject, @Tag(3) long expiryMillis) implements MapMessage {}
+    record CertificateReport(
+            @Tag(1) String nodeId,
+            @Tag(2) String subject,
+            @Tag(3) long expiryMillis) implements MapMessage {}
 
     /**
      * The routes that changed after {@code baseVersion}, or, if that is 0, all routes of the buckets whose checksums

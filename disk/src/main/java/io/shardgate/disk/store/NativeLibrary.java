@@ -105,7 +105,11 @@ public enum NativeLibrary {
             try {
                 library.loadFile(library.extractLibrary(parent));
             } catch (IOException | UnsatisfiedLinkError e) {
-                LOGGER.warn("cannot load library={} from directory={}, loading it from memory: {}", library, parent, e.toString());
+                LOGGER.warn(
+                        "cannot load library={} from directory={}, loading it from memory: {}",
+                        library,
+                        parent,
+                        e.toString());
                 library.loadFromMemory();
             }
         });

@@ -158,7 +158,8 @@ class StoreCatalogTest {
 
         assertThat(NativeLibrary.ROCKSDB.extractLibrary(parent)).isEqualTo(libraryDirectory);
 
-        assertThat(Files.getPosixFilePermissions(libraryDirectory)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        assertThat(Files.getPosixFilePermissions(libraryDirectory))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
         assertThat(Files.isSameFile(library, formerLibrary)).isFalse();
         assertThat(Files.mismatch(library, formerLibrary)).isEqualTo(-1);
     }

@@ -1,8 +1,5 @@
 package io.shardgate.transport.http;
 
-import io.shardgate.transport.security.TlsContext;
-import java.time.Instant;
-import java.util.Optional;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -15,8 +12,11 @@ import io.shardgate.transport.UnauthenticatedChannels;
 import io.shardgate.transport.metrics.MetricRegistry;
 import io.shardgate.transport.metrics.PrometheusExporter;
 import io.shardgate.transport.security.Secret;
+import io.shardgate.transport.security.TlsContext;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -89,11 +89,13 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private CompletableFuture<HttpPage> checkReadiness() {
-        Optional<String> certificateProblem = Optional.ofNullable(settings.security().tls())
+        Optional<String> certificateProblem = Optional.ofNullable(
+                        settings.security().tls())
                 .map(TlsContext::findCertificatePath)
                 .flatMap(path -> path.findValidityProblem(Instant.now()));
         if (certificateProblem.isPresent()) {
-            return CompletableFuture.completedFuture(HttpPage.createText(503, "not ready: " + certificateProblem.get()));
+            return CompletableFuture.completedFuture(
+                    HttpPage.createText(503, "not ready: " + certificateProblem.get()));
         }
         return readinessCheck
                 .get()

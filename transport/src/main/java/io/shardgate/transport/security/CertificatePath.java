@@ -34,7 +34,9 @@ public final class CertificatePath {
 
     /** Includes the trust anchor, whose expiry the JDK ignores, but clients with OpenSSL do not. */
     public X509Certificate getFirstToExpire() {
-        return Stream.concat(certificates.stream(), Stream.ofNullable(trustAnchor)).min(BY_EXPIRY).orElseThrow();
+        return Stream.concat(certificates.stream(), Stream.ofNullable(trustAnchor))
+                .min(BY_EXPIRY)
+                .orElseThrow();
     }
 
     /** Returns why other processes refuse the path at {@code time}. */

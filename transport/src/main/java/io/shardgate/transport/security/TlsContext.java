@@ -1,27 +1,27 @@
 package io.shardgate.transport.security;
 
-import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.nio.file.Path;
-import javax.net.ssl.X509TrustManager;
-import javax.net.ssl.TrustManagerFactory;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** The loaded TLS keys. A connecting side verifies the certificate chain and the host name. Thread-safe. */
@@ -42,7 +42,10 @@ public final class TlsContext {
         } else {
             List<X509Certificate> chain = PemFiles.readCertificates(settings.certificateFile());
             certificatePath = new CertificatePath(
-                    chain, settings.caFile() == null ? listDefaultTrustAnchors() : PemFiles.readCertificates(settings.caFile()));
+                    chain,
+                    settings.caFile() == null
+                            ? listDefaultTrustAnchors()
+                            : PemFiles.readCertificates(settings.caFile()));
             Instant now = Instant.now();
             certificatePath.findValidityProblem(now).ifPresent(problem -> {
                 throw new IllegalArgumentException(
@@ -124,7 +127,9 @@ public final class TlsContext {
         }
         X509Certificate certificate = PemFiles.readCertificates(file).getFirst();
         SslContext context = buildContext(
-                SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").trustManager(certificate),
+                SslContextBuilder.forClient()
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .trustManager(certificate),
                 selectProvider(certificate.getPublicKey()));
         EmbeddedChannel server = new EmbeddedChannel();
         EmbeddedChannel client = new EmbeddedChannel();
@@ -143,7 +148,8 @@ public final class TlsContext {
                 cause = cause.getCause();
             }
             throw new IllegalArgumentException(
-                    "TLS file " + file + " is not valid for the advertised host=" + host + ": " + cause.getMessage(), e);
+                    "TLS file " + file + " is not valid for the advertised host=" + host + ": " + cause.getMessage(),
+                    e);
         } finally {
             for (EmbeddedChannel channel : List.of(client, server)) {
                 var _ = channel.close();

@@ -1,6 +1,5 @@
 package io.shardgate.transport.security;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificatePathTest {
     @TempDir
@@ -27,15 +27,20 @@ class CertificatePathTest {
 
     @Test
     void expiresWithItsOwnCertificateAndIgnoresAnUnusedOneWithTheSameSubject() throws Exception {
-        X509Certificate current = PemFiles.readCertificates(createSettings("-1H").certificateFile()).getFirst();
-        X509Certificate expired = PemFiles.readCertificates(createSettings("-2d").certificateFile()).getFirst();
+        X509Certificate current = PemFiles.readCertificates(
+                        createSettings("-1H").certificateFile())
+                .getFirst();
+        X509Certificate expired = PemFiles.readCertificates(
+                        createSettings("-2d").certificateFile())
+                .getFirst();
         Instant expiry = CertificatePath.getExpiry(current);
 
         CertificatePath path = new CertificatePath(List.of(current, expired), List.of(expired, current));
 
         assertThat(path.getFirstToExpire()).isEqualTo(current);
         assertThat(path.findValidityProblem(expiry)).isEmpty();
-        assertThat(path.findValidityProblem(expiry.plusSeconds(1))).contains("the certificate CN=node expired at " + expiry);
+        assertThat(path.findValidityProblem(expiry.plusSeconds(1)))
+                .contains("the certificate CN=node expired at " + expiry);
     }
 
     @ParameterizedTest
@@ -44,10 +49,12 @@ class CertificatePathTest {
         TlsContext context = new TlsContext(TestCertificates.createSettings(
                 directory, "127.0.0.1,ip:::1,dns:node.example,dns:*.pods.example", keyAlgorithm));
 
-        List.of("127.0.0.1", "::1", "0:0:0:0:0:0:0:1", "NODE.example", "storage-0.pods.example").forEach(context::checkHostName);
+        List.of("127.0.0.1", "::1", "0:0:0:0:0:0:0:1", "NODE.example", "storage-0.pods.example")
+                .forEach(context::checkHostName);
 
         for (String host : List.of("127.0.0.2", "node", "other.example")) {
-            assertThatThrownBy(() -> context.checkHostName(host)).hasMessageContainingAll("host=" + host, "subject alternative");
+            assertThatThrownBy(() -> context.checkHostName(host))
+                    .hasMessageContainingAll("host=" + host, "subject alternative");
         }
     }
 
