@@ -56,8 +56,10 @@ class ClusterSizingTest {
         Machine fourCores = new Machine(4, 16 * GIBIBYTE, 15 * GIBIBYTE);
         Machine fiveCores = new Machine(5, 16 * GIBIBYTE, 15 * GIBIBYTE);
         assertThat(DEFAULT_LAYOUT.listNodes()).hasSize(10);
-        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fourCores, null).isOversubscribed()).isTrue();
-        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fiveCores, null).isOversubscribed()).isFalse();
+        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fourCores, null).isOversubscribed())
+                .isTrue();
+        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fiveCores, null).isOversubscribed())
+                .isFalse();
     }
 
     @Test
