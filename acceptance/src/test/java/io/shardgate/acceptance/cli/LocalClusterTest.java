@@ -151,11 +151,15 @@ class LocalClusterTest {
         try (RunningCommand foreground = cluster.startCommand("cluster", "up")) {
             await().atMost(WAIT_TIMEOUT).until(() -> foreground.readOutput().contains("Ctrl-C"));
             assertThat(isProcessRunning(cluster.getPid("router-0"))).isTrue();
+            // Unlike a pid, which the kernel can reuse at once, a handle includes the start time.
+            List<ProcessHandle> processes = listPids().stream()
+                    .map(pid -> ProcessHandle.of(pid).orElseThrow())
+                    .toList();
 
             RunningCommand.sendSignal(foreground.getPid(), "TERM");
 
             foreground.waitForExit();
-            assertThat(listPids()).noneMatch(ClusterFixture::isProcessRunning);
+            assertThat(processes).noneMatch(process -> process.info().commandLine().isPresent());
         }
     }
 
