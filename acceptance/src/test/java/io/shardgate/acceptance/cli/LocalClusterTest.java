@@ -159,7 +159,8 @@ class LocalClusterTest {
             RunningCommand.sendSignal(foreground.getPid(), "TERM");
 
             foreground.waitForExit();
-            assertThat(processes).noneMatch(process -> process.info().commandLine().isPresent());
+            assertThat(processes)
+                    .noneMatch(process -> process.info().commandLine().isPresent());
         }
     }
 
