@@ -29,7 +29,13 @@ power loss during a rebuild. That case is left to the routers' reports, and belo
 A superseded process that has kept running, cut off from the coordinators, still counts as joined. If its successor and the primary have committed without the third member,
 and both fail as the coordinators return to old disks, the two remaining processes confirm the old member list. Their reports equal those after the loss of a
 primary together with a reboot of the coordinators, which must fail over. That takes two running processes for one member. `supersededProcessThatStillRunsDoesNotConfirmTheGroup` is expected to fail.
-The argument has had no independent check, and does not hold for coordinators whose records show the rollback: they could require all three members.
+
+An independent review refuted that argument, so the case is a known issue:
+
+- No promise requires that failover. Waiting would cost only time.
+- A successor without a continuity record could count in commits only after the third member has stored its incarnation. The losing run could then
+  not commit, and writes would wait only while two members are faulty. This is the next design to try.
+- Coordinators whose records show the rollback could require all three members.
 
 ## Tests
 
