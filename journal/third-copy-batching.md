@@ -47,6 +47,24 @@ with the last four. Every history passed `verify`. Latencies are medians of the 
 B gains nothing alone, because every commit still wakes both followers. With A, it takes the third member's loop and log thread from 260 to 65 ms/s.
 Both are off by default: with A, a follower's stall costs up to 5 ms, and with B, reads wait for a paused primary.
 
+## With 16 routers, and with longer ticks
+
+Commit 73d7a7b8 with A, B and C alternated with a5fe9d0a with C, after 30 s of warm-up and for 10 s; three clusters ran at once. Every history passed `verify`.
+In the third run of 73d7a7b8, the machine's cores waited 93 s for their host; in the first of a5fe9d0a, 35 s; otherwise under 4 s.
+
+| Routers; ticks | Commit | Operations per core-second | Ratio of medians | Read p50; p99, ms | Write p50; p99, ms |
+|---|---|---|---|---|---|
+| 1; 1.4 ms | a5fe9d0a | 4,381, 4,637, 4,407 | | 1.25; 3.3 | 2.16; 5.0 |
+| | 73d7a7b8 | 5,408, 5,497, 4,120 | 1.23 | 1.25; 4.2 | 2.09; 6.1 |
+| 16; 1.4 ms | a5fe9d0a | 2,926, 2,886, 2,814 | | 1.37; 3.5 | 2.40; 6.1 |
+| | 73d7a7b8 | 3,500, 3,477, 2,472 | 1.20 | 1.34; 3.6 | 2.35; 6.0 |
+| 1; 5 ms | a5fe9d0a | 6,232, 6,540, 6,014 | | 3.35; 6.7 | 4.34; 8.1 |
+| | 73d7a7b8 | 7,375, 7,221, 5,069 | 1.16 | 3.45; 6.7 | 4.40; 8.9 |
+
+**The goal of 1.7 times is missed.** It allows 850 ms/s. The router (260), the primary's loop (240), one follower's loop (100), two log threads (200)
+and the coordinators (130) take 930 before the compilers and the third member. Not tried: a router that polls only its storage connections between
+ticks (it wakes 3,500 times a second for 714 ticks), a router inside the storage process, and TLS.
+
 ## Smaller costs
 
 Shares of all samples in one `perf` profile of 4 s on a busy host, in which the compilers had 21%:
