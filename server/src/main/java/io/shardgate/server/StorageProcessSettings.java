@@ -32,7 +32,7 @@ public record StorageProcessSettings(
                     + " ms must be from 0 to " + MAX_THIRD_COPY_INTERVAL.toMillis() + " ms");
         }
         process.requireClusterSecretUnlessLoopback();
-        process.requireSpecificAdvertisedHost();
+        process.checkAdvertisedHost();
     }
 
     /** Uses the default schedule of the scrub, and no batching of the third copy. */

@@ -23,6 +23,7 @@ import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.DataMessage.TransactionReport;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.PoolTable;
@@ -44,6 +45,7 @@ public final class StatusBuilder {
     private final BackupManager backups;
     private final ArchiveRestore restore;
     private final TransactionRegistry transactions;
+    private final CertificateRegistry certificates;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -66,6 +68,7 @@ public final class StatusBuilder {
             ArchiveRestore restore) {
         this.restore = restore;
         this.transactions = new TransactionRegistry(context);
+        this.certificates = new CertificateRegistry(context::getMillis);
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -83,6 +86,10 @@ public final class StatusBuilder {
         if (report.clusterId() == state.getClusterId()) {
             transactions.recordReport(report.transactions());
         }
+    }
+
+    public void handleCertificateReport(CertificateReport report) {
+        certificates.recordReport(report);
     }
 
     public ClusterStatus buildStatus() {
@@ -116,6 +123,7 @@ public final class StatusBuilder {
 
     private List<String> listProblems() {
         List<String> problems = new ArrayList<>(restore.listProblems());
+        problems.addAll(certificates.listProblems(context.getWallClockMillis()));
         if (!state.isInitialized()) {
             problems.add("the cluster is not initialized");
         }
