@@ -82,6 +82,19 @@ class TagErasureTest {
         assertThatThrownBy(() -> shard.runTxn("ERASETAG p")).hasMessageContaining("inside a transaction");
     }
 
+    @Test
+    void erasureHidesAReplyThatWasLoggedWhileItExecuted() {
+        shard.runLine("SET p " + EMAIL);
+        byte[][] login = InMemoryShard.encodeArguments("GETEX", "p");
+        byte[][] erasure = InMemoryShard.encodeArguments("ERASETAG", "p");
+        WriteResult speculated = shard.engine.executeWrite(shard, new byte[] {'e'}, erasure, shard.timeMillis);
+        assertThat(runWrite(expiringId, login)).contains(EMAIL);
+
+        shard.applyEntry(speculated.rebaseResult(shard.sequence + 1).changes());
+
+        assertThat(runWrite(expiringId, login)).startsWith("-REQIDEXPIRED");
+    }
+
     private void expireAllRequestIds() {
         shard.timeMillis += 2 * InMemoryShard.RETENTION_MILLIS;
         shard.expireRequestIds();
