@@ -94,6 +94,18 @@ class TradeFaultTest extends TradeFixture {
     }
 
     @Test
+    void callWhoseHomeIsReportedDownLeavesNoLock() {
+        scenario.getSyncFollower(0).killProcess();
+        scenario.getAsyncFollower(0).killProcess();
+        scenario.runForMillis(25_000);
+
+        assertThat(scenario.runCall("sale", formatTrade().split(" ", -1)).getText())
+                .startsWith("TRYAGAIN");
+
+        assertThat(runOnOtherRouter("GET " + buyerKey).isNull()).isTrue();
+    }
+
+    @Test
     void resolutionSurvivesTheMovesOfBothShards() {
         Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
         assertThat(runLine(formatTrade())).hasToString(COMMITTED);

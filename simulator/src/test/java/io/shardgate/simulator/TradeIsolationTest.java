@@ -52,15 +52,15 @@ class TradeIsolationTest extends TradeFixture {
 
     @Test
     void sessionThatHasSeenOneHalfWaitsForTheOther() {
+        // The read of an absent key would raise the router's floor to the lock.
+        runLine("SET " + buyerKey + " nothing");
         String token = runOnOtherRouter("SESSION NEW MGET " + buyerKey + " " + sellerKey)
                 .getElement(0)
                 .getText();
         Fault delay = startTradeUntil(CommandType.TXNRESOLVE);
-        assertThat(runOnOtherRouter("SESSION " + token + " GET " + buyerKey)
-                        .getElement(1)
-                        .isNull())
+        assertThat(runOnOtherRouter("SESSION " + token + " GET " + buyerKey).getElement(1))
                 .as("a session from before the trade reads through the lock")
-                .isTrue();
+                .hasToString("nothing");
 
         Reply seller = runOnOtherRouter("SESSION " + token + " EXISTS " + sellerKey);
         scenario.context.scheduler().scheduleAction(50 * Durations.MILLISECOND, delay::endFault);

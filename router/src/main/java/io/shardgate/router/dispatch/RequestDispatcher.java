@@ -481,6 +481,10 @@ public final class RequestDispatcher {
         } else if (origin != null && origin.stallObserver().isAbandoned(request.startNanos)) {
             return RequestErrors.createCloseError(request);
         }
+        if (request.isUnsentCallDecision() && outages.shouldEndRequest(request, nowNanos)) {
+            // After a send, the participants' keys would stay locked until the home returns.
+            return RequestErrors.createHomeOutageError(request);
+        }
         return request.isOrdered && outages.shouldEndRequest(request, nowNanos)
                 ? RequestErrors.createOutageError(request)
                 : null;

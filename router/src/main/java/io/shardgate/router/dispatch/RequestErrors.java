@@ -48,6 +48,10 @@ final class RequestErrors {
         return createError(request, Status.CLUSTERDOWN, ", which is down");
     }
 
+    static CallResult createHomeOutageError(RoutedRequest request) {
+        return createError(request, Status.TRYAGAIN, ", which is down");
+    }
+
     static CallResult createRefusedResendError(RoutedRequest request) {
         return createError(request, Status.TIMEOUT, ", which refuses its resend");
     }

@@ -204,6 +204,11 @@ final class RoutedRequest {
         return requireNonNull(getOrigin().slotFence());
     }
 
+    /** Returns whether this is the decide command of a {@code CALL}, and no send of it can be applied. */
+    boolean isUnsentCallDecision() {
+        return isReserved && !isOrdered && shardRequest.origin() != null && !mayBeApplied();
+    }
+
     /** Returns whether this is a write with a send that no node has refused. */
     boolean mayBeApplied() {
         return isOutcomeUnknown || (hasEffect && node != null);
