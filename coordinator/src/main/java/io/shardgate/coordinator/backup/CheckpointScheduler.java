@@ -43,6 +43,8 @@ final class CheckpointScheduler {
 
     void handleRoundEnd() {
         failedShardIds.clear();
+        // No later upload clears the problem of a shard that was split.
+        problemsByShardId.keySet().removeIf(shardId -> chains.findChain(shardId) == null);
         context.state.getGroups().values().forEach(this::startNextUpload);
     }
 
