@@ -23,6 +23,9 @@ Every history passed `verify`. Thread policies were set externally. The build ha
 
 Priorities probably gain little because each process has its own session, and autogroup scheduling ranks threads only within one. A shared session was not tried.
 
+In three verified runs that alternated with a5fe9d0a on an idle machine, the read p99 fell from 2,091, 4,764 and 2,804 ms to 209, 74 and 93 ms, with no retry.
+On a host that other work overloads, the aim is still missed.
+
 ## Cost
 
 After 40 s at saturation (`--concurrency 2048`, one run each, not verified), the same cluster does 58,800 operations/s without C2 and 138,000 with it. A 1 GB move on
