@@ -1,0 +1,93 @@
+import { NO_SEQUENCE } from "./token.js";
+import { getParentId, listAncestorIds, NO_SHARD } from "./topology.js";
+
+const MAX_IDLE_ENTRY_COUNT = 64;
+
+interface Entry {
+  sequence: bigint;
+  isValid: boolean;
+}
+
+/**
+ * A valid entry covers everything that the session has seen of its shard. A missing or invalid entry makes a read fresh.
+ * A late reply could restore an older sequence, so entries are evicted only while no call is in flight, and an invalid
+ * entry becomes valid only through a call that began after the invalidation. A child inherits its nearest ancestor's entry.
+ */
+export class SessionEntries {
+  /** Least recently raised first. */
+  private readonly entries = new Map<number, Entry>();
+  private inFlightCount = 0;
+  private invalidationCount = 0;
+  /** The invalidationCount after the last invalidateOtherEntries, which also covers the entries that were missing. */
+  private lastDropCount = 0;
+
+  constructor(sequences = new Map<number, bigint>()) {
+    for (const [shardId, sequence] of sequences) {
+      const isValid = listAncestorIds(shardId).every((id) => (sequences.get(id) ?? NO_SEQUENCE) <= sequence);
+      this.entries.set(shardId, { sequence, isValid });
+    }
+  }
+
+  /** Returns the value to pass to raiseEntry with the call's reply. */
+  beginCall(): number {
+    this.inFlightCount++;
+    return this.invalidationCount;
+  }
+
+  endCall(): void {
+    if (--this.inFlightCount > 0 || this.entries.size <= MAX_IDLE_ENTRY_COUNT) return;
+    for (const shardId of [...this.entries.keys()].slice(0, -MAX_IDLE_ENTRY_COUNT)) {
+      this.entries.delete(shardId);
+      for (const ancestorId of listAncestorIds(shardId)) {
+        const ancestor = this.entries.get(ancestorId);
+        if (ancestor) ancestor.isValid = false;
+      }
+    }
+  }
+
+  getSequence(shardId: number): bigint {
+    const entry = this.findNearestEntry(shardId);
+    return entry?.isValid ? entry.sequence : NO_SEQUENCE;
+  }
+
+  hasOwnEntry(shardId: number): boolean {
+    return this.entries.has(shardId);
+  }
+
+  raiseEntry(shardId: number, sequence: bigint, invalidationCountAtBegin: number): void {
+    const source = this.findNearestEntry(shardId);
+    const isOutdated = invalidationCountAtBegin < this.lastDropCount && !this.hasOwnEntry(shardId);
+    this.replaceEntry(shardId, {
+      sequence: source && source.sequence > sequence ? source.sequence : sequence,
+      isValid: invalidationCountAtBegin === this.invalidationCount || (!isOutdated && (source?.isValid ?? true)),
+    });
+  }
+
+  invalidateEntry(shardId: number): void {
+    this.replaceEntry(shardId, { sequence: NO_SEQUENCE, isValid: false });
+    this.invalidationCount++;
+  }
+
+  /** The session may have seen a transaction in `keptShardId`, whose parts in other shards its entries may precede. */
+  invalidateOtherEntries(keptShardId: number): void {
+    for (const [shardId, entry] of this.entries) entry.isValid &&= shardId === keptShardId;
+    this.lastDropCount = ++this.invalidationCount;
+  }
+
+  invalidateAllEntries(): void {
+    for (const shardId of [...this.entries.keys()]) this.invalidateEntry(shardId);
+  }
+
+  exportSequences(): Map<number, bigint> {
+    return new Map([...this.entries.keys()].map((shardId) => [shardId, this.getSequence(shardId)]));
+  }
+
+  private replaceEntry(shardId: number, entry: Entry): void {
+    this.entries.delete(shardId);
+    this.entries.set(shardId, entry);
+  }
+
+  private findNearestEntry(shardId: number): Entry | undefined {
+    return shardId === NO_SHARD ? undefined : (this.entries.get(shardId) ?? this.findNearestEntry(getParentId(shardId)));
+  }
+}
