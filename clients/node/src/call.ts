@@ -1,6 +1,12 @@
 import type { Command } from "./command.js";
 import {
-  COMMAND_ERROR_CODES, NotAppliedError, OutcomeUnknownError, parseErrorCode, RETRYABLE_CODES, TEMPORARY_REFUSAL, UNKNOWN_OUTCOME_CODES,
+  COMMAND_ERROR_CODES,
+  NotAppliedError,
+  OutcomeUnknownError,
+  parseErrorCode,
+  RETRYABLE_CODES,
+  TEMPORARY_REFUSAL,
+  UNKNOWN_OUTCOME_CODES,
 } from "./errors.js";
 import { findSuggestedTime, generateRequestId, type RequestIdClock } from "./request-ids.js";
 import { encodeBulkStrings, type Reply } from "./resp.js";
@@ -56,9 +62,19 @@ export class Call {
   /** Returns the CALL envelope and the command. */
   encodeRequest(callId: number, nowMillis: number): [string, string | Buffer] {
     const remainingMillis = Math.max(0, Math.floor(this.deadlineMillis - nowMillis));
-    const envelope = ["CALL", `${callId}`, `${this.sequence}`, this.isFresh ? "1" : "0", this.requestId, `${remainingMillis}`];
+    const envelope = [
+      "CALL",
+      `${callId}`,
+      `${this.sequence}`,
+      this.isFresh ? "1" : "0",
+      this.requestId,
+      `${remainingMillis}`,
+    ];
     const { argumentList } = this.command;
-    return [`*${envelope.length + argumentList.length}\r\n${encodeBulkStrings(envelope)}`, encodeBulkStrings(argumentList)];
+    return [
+      `*${envelope.length + argumentList.length}\r\n${encodeBulkStrings(envelope)}`,
+      encodeBulkStrings(argumentList),
+    ];
   }
 
   /** Records a failed attempt, and returns whether another one may follow. */
@@ -86,13 +102,16 @@ export class Call {
     const errorCode = parseErrorCode(errorText);
     const isCommandError = COMMAND_ERROR_CODES.has(errorCode);
     if (errorCode === "BADTOKEN") this.entries.invalidateAllEntries();
-    if (!this.finishCall(encodedSequence, isCommandError || errorCode === "BADREPLY" || errorCode === "BADTOKEN")) return;
+    if (!this.finishCall(encodedSequence, isCommandError || errorCode === "BADREPLY" || errorCode === "BADTOKEN"))
+      return;
     // An earlier call, perhaps of another process, may have used the caller's request ID.
     const mayHaveOtherAttempt = this.hasUnknownAttempt || this.command.requestId !== undefined;
     const holdsForAllAttempts = isCommandError && !TEMPORARY_REFUSAL.test(errorText);
     const isUnknown = UNKNOWN_OUTCOME_CODES.has(errorCode) || (mayHaveOtherAttempt && !holdsForAllAttempts);
     this.rejectResult(
-      this.command.isWrite && isUnknown ? new OutcomeUnknownError(errorText, this.requestId) : new NotAppliedError(errorText),
+      this.command.isWrite && isUnknown
+        ? new OutcomeUnknownError(errorText, this.requestId)
+        : new NotAppliedError(errorText),
     );
   }
 

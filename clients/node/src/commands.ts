@@ -1,6 +1,14 @@
 import { type Command, createCommand, createCommandFromList } from "./command.js";
 import {
-  allowNull, createMapDecoder, type Decoder, decodeArray, decodeBigInt, decodeBoolean, decodeBytes, decodeInteger, decodeText,
+  allowNull,
+  createMapDecoder,
+  type Decoder,
+  decodeArray,
+  decodeBigInt,
+  decodeBoolean,
+  decodeBytes,
+  decodeInteger,
+  decodeText,
 } from "./decoders.js";
 import type { Argument, Bytes, Reply } from "./resp.js";
 
@@ -46,11 +54,15 @@ export const scanFields = (key: Bytes, cursor: string, count: number) =>
   createCommand(createPageDecoder(decodeTextMap), "HSCAN", key, cursor, "COUNT", count);
 
 /** The result is true if the field is new. */
-export const setField = (key: Bytes, field: Bytes, value: Argument) => createCommand(decodeBoolean, "HSET", key, field, value);
+export const setField = (key: Bytes, field: Bytes, value: Argument) =>
+  createCommand(decodeBoolean, "HSET", key, field, value);
 
 /** The result is the number of new fields. */
 export const setFields = (key: Bytes, fields: Map<Bytes, Argument> | Record<string, Argument>) =>
-  createCommandFromList(decodeInteger, "HSET", [key, ...(fields instanceof Map ? [...fields] : Object.entries(fields)).flat()]);
+  createCommandFromList(decodeInteger, "HSET", [
+    key,
+    ...(fields instanceof Map ? [...fields] : Object.entries(fields)).flat(),
+  ]);
 
 export const incrementField = (key: Bytes, field: Bytes, increment: number | bigint) =>
   createCommand(decodeInteger, "HINCRBY", key, field, increment);
@@ -68,7 +80,8 @@ export const setValue = (key: Bytes, value: Argument, lifetimeMillis?: number) =
 export const setValueIfAbsent = (key: Bytes, value: Argument, lifetimeMillis?: number) =>
   createCommand(isPresent, "SET", key, value, "NX", ...formatLifetime(lifetimeMillis));
 
-export const incrementValue = (key: Bytes, increment: number | bigint) => createCommand(decodeInteger, "INCRBY", key, increment);
+export const incrementValue = (key: Bytes, increment: number | bigint) =>
+  createCommand(decodeInteger, "INCRBY", key, increment);
 
 export const deleteValueIfEqual = (key: Bytes, value: Argument) => createCommand(decodeBoolean, "DELIFEQ", key, value);
 
@@ -76,12 +89,21 @@ export const deleteKeys = (...keys: Bytes[]) => createCommand(decodeInteger, "DE
 
 /** `pattern` needs a complete hash tag before its first wildcard, as in `{p1}:*`. */
 export const scanKeys = (pattern: string, cursor: string, count: number) =>
-  createCommand(createPageDecoder((keys) => decodeArray(keys).map(decodeText)), "SCAN", cursor, "MATCH", pattern, "COUNT", count);
+  createCommand(
+    createPageDecoder((keys) => decodeArray(keys).map(decodeText)),
+    "SCAN",
+    cursor,
+    "MATCH",
+    pattern,
+    "COUNT",
+    count,
+  );
 
 /** The result is 0n if the key is absent. */
 export const getKeyVersion = (key: Bytes) => createCommand(decodeBigInt, "KEYVERSION", key);
 
-export const expireKey = (key: Bytes, lifetimeMillis: number) => createCommand(decodeBoolean, "PEXPIRE", key, lifetimeMillis);
+export const expireKey = (key: Bytes, lifetimeMillis: number) =>
+  createCommand(decodeBoolean, "PEXPIRE", key, lifetimeMillis);
 
 /** The result is -1 if the key has no deadline, and -2 if it is absent. */
 export const getRemainingMillis = (key: Bytes) => createCommand(decodeInteger, "PTTL", key);
@@ -90,7 +112,8 @@ export const getRemainingMillis = (key: Bytes) => createCommand(decodeInteger, "
 export const eraseTag = (hashTag: Bytes) => createCommand(decodeInteger, "ERASETAG", hashTag);
 
 /** The result is true if `requestId` has not run for the hash tag of `key`, and then it never will. */
-export const cancelRequest = (key: Bytes, requestId: string) => createCommand(decodeBoolean, "CANCELREQUEST", key, requestId);
+export const cancelRequest = (key: Bytes, requestId: string) =>
+  createCommand(decodeBoolean, "CANCELREQUEST", key, requestId);
 
 /** The result is what `write` replied when it ran with `requestId`, or null if no reply is stored. */
 export function getStoredReply<T>(key: Bytes, write: Command<T>, requestId: string): Command<StoredReply<T> | null> {

@@ -36,11 +36,17 @@ export class Connection {
   private silentMillis = 0;
   private refusalPeriod: { startMillis: number; endMillis: number } | undefined;
 
-  constructor(readonly router: string, private readonly listener: ConnectionListener) {
+  constructor(
+    readonly router: string,
+    private readonly listener: ConnectionListener,
+  ) {
     const address = parseAddress(router);
     const tlsOptions = listener.settings.tls;
     const servername = net.isIP(address.host) ? undefined : address.host;
-    const parseChunk = createParser((reply) => this.handleReply(reply), (push) => this.handlePush(push));
+    const parseChunk = createParser(
+      (reply) => this.handleReply(reply),
+      (push) => this.handlePush(push),
+    );
     this.socket = tlsOptions ? tls.connect({ servername, ...tlsOptions, ...address }) : net.connect(address);
     this.socket
       .setNoDelay()
@@ -98,7 +104,8 @@ export class Connection {
   checkTimeout(): void {
     const { routerTimeoutMillis } = this.listener.settings;
     this.silentMillis = this.isReady && this.pendingCalls.size === 0 ? 0 : this.silentMillis + TIMER_INTERVAL_MILLIS;
-    if (this.silentMillis > routerTimeoutMillis) this.closeSocket(`no reply within routerTimeoutMillis=${routerTimeoutMillis}`);
+    if (this.silentMillis > routerTimeoutMillis)
+      this.closeSocket(`no reply within routerTimeoutMillis=${routerTimeoutMillis}`);
   }
 
   closeSocket(reason: string): void {
@@ -122,7 +129,15 @@ export class Connection {
 
   private sendMultiplex(): void {
     const laterOptions = this.hasRepeatedHandshake ? [] : ["TRANSACTIONS", "SPLITS"];
-    this.sendCommand(["MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", this.listener.clientName, ...laterOptions]);
+    this.sendCommand([
+      "MULTIPLEX",
+      "FRAGMENTS",
+      "DEADLINES",
+      "POOLS",
+      "CLIENT",
+      this.listener.clientName,
+      ...laterOptions,
+    ]);
   }
 
   private sendCommand(argumentList: string[]): void {

@@ -37,7 +37,8 @@ export class Dispatcher implements CallContext, ConnectionListener {
   private startup: { deadlineMillis: number; resolve: () => void; reject: (error: Error) => void } | undefined;
 
   constructor(readonly settings: ResolvedSettings) {
-    for (const router of settings.routers) this.unusedRouters.splice(randomInt(this.unusedRouters.length + 1), 0, router);
+    for (const router of settings.routers)
+      this.unusedRouters.splice(randomInt(this.unusedRouters.length + 1), 0, router);
   }
 
   /** Waits for the first handshake. Fails before the call timeout only if every router has refused the password. */
@@ -151,7 +152,8 @@ export class Dispatcher implements CallContext, ConnectionListener {
     for (const call of this.unfinishedCalls) {
       if (nowMillis < call.deadlineMillis) break;
       this.unsentCalls.delete(call);
-      if (call.isAwaitingReply) call.failCall(`TIMEOUT no reply within callTimeoutMillis=${this.settings.callTimeoutMillis}`);
+      if (call.isAwaitingReply)
+        call.failCall(`TIMEOUT no reply within callTimeoutMillis=${this.settings.callTimeoutMillis}`);
       else call.failCall(call.lastErrorText ?? this.formatUnavailableError());
     }
   }

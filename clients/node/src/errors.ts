@@ -12,7 +12,10 @@ export class NotAppliedError extends ShardgateError {
 export class OutcomeUnknownError extends ShardgateError {
   override readonly name = "OutcomeUnknownError";
 
-  constructor(message: string, readonly requestId: string) {
+  constructor(
+    message: string,
+    readonly requestId: string,
+  ) {
     super(message);
   }
 }

@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 
-const TIME_REFUSAL = /^(?:REQIDEXPIRED |ERR the request ID is too far in the future).*; generate new IDs with time=(\d{1,15})$/;
+const TIME_REFUSAL =
+  /^(?:REQIDEXPIRED |ERR the request ID is too far in the future).*; generate new IDs with time=(\d{1,15})$/;
 
 let prefixMillis = -1;
 let prefix = "";

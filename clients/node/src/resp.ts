@@ -48,7 +48,8 @@ export function parseFragments(fragments: Buffer[]): Reply {
 /** Validates an argument, and copies it if it is mutable. */
 export function convertArgument(argument: Argument): string | Buffer {
   if (typeof argument === "string") {
-    if (!argument.isWellFormed()) throw new TypeError("an argument has an unpaired surrogate, which UTF-8 cannot encode");
+    if (!argument.isWellFormed())
+      throw new TypeError("an argument has an unpaired surrogate, which UTF-8 cannot encode");
     return argument;
   }
   if (argument instanceof Uint8Array) return Buffer.from(argument);

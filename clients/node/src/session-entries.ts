@@ -88,6 +88,8 @@ export class SessionEntries {
   }
 
   private findNearestEntry(shardId: number): Entry | undefined {
-    return shardId === NO_SHARD ? undefined : (this.entries.get(shardId) ?? this.findNearestEntry(getParentId(shardId)));
+    return shardId === NO_SHARD
+      ? undefined
+      : (this.entries.get(shardId) ?? this.findNearestEntry(getParentId(shardId)));
   }
 }

@@ -17,13 +17,19 @@ export interface ClientSettings {
   maxInFlightCount?: number;
 }
 
-const DEFAULT_LIMITS = { callTimeoutMillis: 10_000, routerTimeoutMillis: 2_000, connectionCount: 3, maxInFlightCount: 65_536 };
+const DEFAULT_LIMITS = {
+  callTimeoutMillis: 10_000,
+  routerTimeoutMillis: 2_000,
+  connectionCount: 3,
+  maxInFlightCount: 65_536,
+};
 
 export type ResolvedSettings = ClientSettings & typeof DEFAULT_LIMITS;
 
 export function resolveSettings(settings: ClientSettings): ResolvedSettings {
   const { routers, user, password, tls, ...limits } = settings;
-  if (!Array.isArray(routers) || routers.length === 0) throw new TypeError("routers must be a non-empty array of host:port");
+  if (!Array.isArray(routers) || routers.length === 0)
+    throw new TypeError("routers must be a non-empty array of host:port");
   routers.forEach(parseAddress);
   if (user !== undefined && password === undefined) throw new TypeError(`user=${user} needs a password`);
   const resolved = { routers: [...new Set<string>(routers)], user, password, tls, ...DEFAULT_LIMITS };

@@ -84,7 +84,7 @@ export class Topology {
     let endSlot = Math.floor(((rootIndex + 1) * SLOT_COUNT) / pool.shardCount);
     let shardId = rootId;
     for (let node = 1; this.isSplit(shardId); shardId = rootId + SLOT_COUNT * (node - 1)) {
-      const middleSlot = (firstSlot + endSlot) >> 1;
+      const middleSlot = (firstSlot + endSlot + 1) >> 1;
       if (slot < middleSlot) endSlot = middleSlot;
       else firstSlot = middleSlot;
       node = 2 * node + (slot < middleSlot ? 0 : 1);

@@ -1,0 +1,149 @@
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+from hiredis import pack_command
+
+from ._command import Command
+from ._errors import (
+    COMMAND_ERROR_CODES,
+    RETRYABLE_CODES,
+    TEMPORARY_REFUSAL_PREFIXES,
+    UNKNOWN_OUTCOME_CODES,
+    NotAppliedError,
+    OutcomeUnknownError,
+    parse_error_code,
+)
+from ._request_ids import RequestIdClock, find_suggested_time, generate_request_id
+from ._session_entries import SessionEntries
+from ._token import NO_SEQUENCE
+from ._topology import NO_SHARD, Topology
+
+_MAX_REPLACEMENT_COUNT = 3
+
+# Receives the result of a call, or its ShardgateError.
+OutcomeHandler: TypeAlias = Callable[[Any], None]
+
+
+class CallContext:
+    """The state that all calls of a client share."""
+
+    def __init__(self) -> None:
+        self.topology = Topology()
+        self.request_id_clock = RequestIdClock()
+        # An ordered set, in deadline order.
+        self.unfinished_calls: dict[Call, None] = {}
+
+
+class Call:
+    """One execution of a command. All attempts that can have been applied have the same request ID."""
+
+    def __init__(
+        self,
+        context: CallContext,
+        entries: SessionEntries,
+        command: Command[object],
+        deadline: float,
+        handle_outcome: OutcomeHandler,
+    ) -> None:
+        self.deadline = deadline
+        self.retry_count = 0
+        self.is_finished = False
+        self.is_awaiting_reply = False
+        # The router of the last attempt, which a retry avoids.
+        self.last_router: str | None = None
+        self.last_error_text: str | None = None
+        self._context = context
+        self._entries = entries
+        self._command = command
+        self._handle_outcome = handle_outcome
+        self._has_unknown_attempt = False
+        self._replacement_count = 0
+        self._shard_id = shard_id = context.topology.find_shard_id(command.hash_tag)
+        self._invalidation_count = entries.begin_call()
+        self._sequence = entries.get_sequence(shard_id)
+        self._is_fresh = command.is_fresh or (self._sequence != NO_SEQUENCE and not entries.has_own_entry(shard_id))
+        self._request_id = ""
+        if command.is_write:
+            clock = context.request_id_clock
+            self._request_id = command.request_id or generate_request_id(clock.get_time_millis(shard_id))
+        context.unfinished_calls[self] = None
+
+    def encode_request(self, call_id: int, now: float) -> bytes:
+        remaining_millis = max(0, int((self.deadline - now) * 1000))
+        envelope = (b"CALL", call_id, self._sequence, int(self._is_fresh), self._request_id, remaining_millis)
+        # The type stub of hiredis declares a tuple of one element.
+        request: bytes = pack_command(envelope + self._command.arguments)  # type: ignore[arg-type]
+        return request
+
+    def prepare_retry(self, error_text: str) -> bool:
+        """Records a failed attempt, and returns whether another one may follow."""
+        if self._replace_request_id(error_text):
+            return True
+        error_code = parse_error_code(error_text)
+        self.last_error_text = error_text
+        self._has_unknown_attempt |= error_code in UNKNOWN_OUTCOME_CODES
+        return error_code in RETRYABLE_CODES
+
+    def complete_call(self, reply: object, encoded_sequence: int) -> None:
+        try:
+            result = self._command.decode_reply(reply)
+        except Exception as error:  # noqa: BLE001 - the application's decoder must not fail other calls.
+            self.fail_call(f"BADREPLY {type(error).__name__}: {error}", encoded_sequence)
+            return
+        if self._finish_call(encoded_sequence, self._command.is_write):
+            self._handle_outcome(result)
+
+    def fail_call(self, error_text: str, encoded_sequence: int = NO_SEQUENCE) -> None:
+        error_code = parse_error_code(error_text)
+        is_command_error = error_code in COMMAND_ERROR_CODES
+        if error_code == "BADTOKEN":
+            self._entries.invalidate_all_entries()
+        if not self._finish_call(encoded_sequence, is_command_error or error_code in ("BADREPLY", "BADTOKEN")):
+            return
+        # An earlier call, perhaps of another process, may have used the caller's request ID.
+        may_have_other_attempt = self._has_unknown_attempt or self._command.request_id is not None
+        holds_for_all_attempts = is_command_error and not error_text.startswith(TEMPORARY_REFUSAL_PREFIXES)
+        is_unknown = error_code in UNKNOWN_OUTCOME_CODES or (may_have_other_attempt and not holds_for_all_attempts)
+        if self._command.is_write and is_unknown:
+            self._handle_outcome(OutcomeUnknownError(error_text, self._request_id))
+        else:
+            self._handle_outcome(NotAppliedError(error_text))
+
+    def _replace_request_id(self, error_text: str) -> bool:
+        """Replaces a generated request ID if error_text refuses its time and no attempt can have been applied."""
+        suggested_millis = find_suggested_time(error_text)
+        if suggested_millis is None or self._command.request_id is not None or self._has_unknown_attempt:
+            return False
+        if self._replacement_count >= _MAX_REPLACEMENT_COUNT:
+            return False
+        self._replacement_count += 1
+        self._context.request_id_clock.adopt_time(self._shard_id, suggested_millis)
+        self._request_id = generate_request_id(suggested_millis)
+        return True
+
+    def _finish_call(self, encoded_sequence: int, has_revealed_state: bool) -> bool:
+        """Returns False if the call has finished before."""
+        if self.is_finished:
+            return False
+        self.is_finished = True
+        del self._context.unfinished_calls[self]
+        self._update_entry(encoded_sequence, has_revealed_state)
+        self._entries.end_call()
+        return True
+
+    def _update_entry(self, encoded_sequence: int, has_revealed_state: bool) -> None:
+        topology = self._context.topology
+        shard_id = self._shard_id
+        # A router announces a new pool or child before its first reply from it.
+        if shard_id == NO_SHARD or shard_id in topology.split_shard_ids:
+            shard_id = topology.find_shard_id(self._command.hash_tag)
+        if shard_id == NO_SHARD:
+            return
+        drops_other_entries = encoded_sequence < NO_SEQUENCE
+        sequence = -3 - encoded_sequence if drops_other_entries else encoded_sequence
+        if sequence != NO_SEQUENCE:
+            self._entries.raise_entry(shard_id, sequence, self._invalidation_count)
+        elif has_revealed_state:
+            self._entries.invalidate_entry(shard_id)
+        if drops_other_entries:
+            self._entries.invalidate_other_entries(shard_id)

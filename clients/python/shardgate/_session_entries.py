@@ -1,0 +1,86 @@
+from dataclasses import dataclass
+
+from ._token import NO_SEQUENCE
+from ._topology import list_ancestor_ids
+
+_MAX_IDLE_ENTRY_COUNT = 64
+
+
+@dataclass(slots=True)
+class _Entry:
+    sequence: int
+    is_valid: bool
+
+
+class SessionEntries:
+    """A valid entry covers everything that the session has seen of its shard.
+
+    A missing or invalid entry makes a read fresh. A late reply could restore an older sequence, so entries are evicted
+    only while no call is in flight, and an invalid entry becomes valid only through a call that began after the
+    invalidation. A child inherits its nearest ancestor's entry.
+    """
+
+    def __init__(self, sequences: dict[int, int]) -> None:
+        # Least recently raised first.
+        self._entries: dict[int, _Entry] = {}
+        self._in_flight_count = 0
+        self._invalidation_count = 0
+        # The invalidation count after the last invalidate_other_entries, which also covers missing entries.
+        self._last_drop_count = 0
+        for shard_id, sequence in sequences.items():
+            is_valid = all(sequences.get(ancestor_id, 0) <= sequence for ancestor_id in list_ancestor_ids(shard_id))
+            self._entries[shard_id] = _Entry(sequence, is_valid)
+
+    def begin_call(self) -> int:
+        """Returns the value to pass to raise_entry with the call's reply."""
+        self._in_flight_count += 1
+        return self._invalidation_count
+
+    def end_call(self) -> None:
+        self._in_flight_count -= 1
+        if self._in_flight_count > 0 or len(self._entries) <= _MAX_IDLE_ENTRY_COUNT:
+            return
+        for shard_id in list(self._entries)[:-_MAX_IDLE_ENTRY_COUNT]:
+            del self._entries[shard_id]
+            for ancestor_id in self._entries.keys() & list_ancestor_ids(shard_id):
+                self._entries[ancestor_id].is_valid = False
+
+    def get_sequence(self, shard_id: int) -> int:
+        entry = self._find_nearest_entry(shard_id)
+        return entry.sequence if entry and entry.is_valid else NO_SEQUENCE
+
+    def has_own_entry(self, shard_id: int) -> bool:
+        return shard_id in self._entries
+
+    def raise_entry(self, shard_id: int, sequence: int, invalidation_count_at_begin: int) -> None:
+        entry = self._entries.pop(shard_id, None)
+        if entry is None:
+            source = self._find_nearest_entry(shard_id) or _Entry(NO_SEQUENCE, True)
+            entry = _Entry(source.sequence, source.is_valid and invalidation_count_at_begin >= self._last_drop_count)
+        entry.sequence = max(entry.sequence, sequence)
+        entry.is_valid |= invalidation_count_at_begin == self._invalidation_count
+        self._entries[shard_id] = entry
+
+    def invalidate_entry(self, shard_id: int) -> None:
+        self._entries.pop(shard_id, None)
+        self._entries[shard_id] = _Entry(NO_SEQUENCE, False)
+        self._invalidation_count += 1
+
+    def invalidate_other_entries(self, kept_shard_id: int) -> None:
+        """The session may have seen a transaction in kept_shard_id, whose other parts its entries may precede."""
+        for shard_id, entry in self._entries.items():
+            entry.is_valid &= shard_id == kept_shard_id
+        self._invalidation_count += 1
+        self._last_drop_count = self._invalidation_count
+
+    def invalidate_all_entries(self) -> None:
+        for shard_id in list(self._entries):
+            self.invalidate_entry(shard_id)
+
+    def export_sequences(self) -> dict[int, int]:
+        return {shard_id: self.get_sequence(shard_id) for shard_id in self._entries}
+
+    def _find_nearest_entry(self, shard_id: int) -> _Entry | None:
+        return self._entries.get(shard_id) or next(
+            filter(None, map(self._entries.get, list_ancestor_ids(shard_id))), None
+        )

@@ -1,0 +1,80 @@
+"""A token is base64url of: format version (1 byte), cluster ID (8), two varints for each entry, CRC32C (4)."""
+
+import base64
+import re
+import struct
+
+from ._errors import NotAppliedError
+from ._topology import SHARD_ID_LIMIT, list_ancestor_ids
+
+NO_SEQUENCE = -1
+
+_FORMAT_VERSION = 1
+_MAX_TEXT_LENGTH = 512
+_HEADER = struct.Struct(">Bq")
+_CHECKSUM_BYTES = 4
+_MAX_ENTRY_BYTES = _MAX_TEXT_LENGTH // 4 * 3 - _HEADER.size - _CHECKSUM_BYTES
+_VARINT = re.compile(rb"[\x80-\xff]{0,8}[\x00-\x7f]")
+
+
+def encode_token(cluster_id: int, sequences: dict[int, int]) -> str:
+    """Keeps the last sequences that fit. A shard that is omitted or has NO_SEQUENCE also removes its ancestors."""
+    entries = {
+        shard_id: b"" if sequence == NO_SEQUENCE else _encode_varint(shard_id) + _encode_varint(sequence)
+        for shard_id, sequence in sequences.items()
+    }
+    byte_count = 0
+    for shard_id, entry in reversed(list(entries.items())):
+        byte_count += len(entry)
+        if not entry or byte_count > _MAX_ENTRY_BYTES:
+            for omitted_id in (shard_id, *list_ancestor_ids(shard_id)):
+                entries.pop(omitted_id, None)
+    content = _HEADER.pack(_FORMAT_VERSION, cluster_id) + b"".join(entries.values())
+    return base64.urlsafe_b64encode(content + _compute_checksum(content)).decode().rstrip("=")
+
+
+def parse_token(cluster_id: int, text: str) -> dict[int, int]:
+    """Returns the sequence of each shard, oldest first."""
+    if text == "NEW":
+        return {}
+    _require_token(len(text) <= _MAX_TEXT_LENGTH, f"length={len(text)} exceeds limit={_MAX_TEXT_LENGTH}")
+    _require_token(len(text) % 4 != 1 and not re.search(r"[^A-Za-z0-9_-]", text), "is not base64url text")
+    token = base64.urlsafe_b64decode(text + "=" * (-len(text) % 4))
+    content = token[:-_CHECKSUM_BYTES]
+    _require_token(
+        len(content) >= _HEADER.size and token.endswith(_compute_checksum(content)), "has an invalid checksum"
+    )
+    format_version, token_cluster_id = _HEADER.unpack_from(content)
+    _require_token(format_version == _FORMAT_VERSION, f"has unsupported {format_version=}")
+    _require_token(token_cluster_id == cluster_id, f"has cluster_id={token_cluster_id}, expected {cluster_id=}")
+    varints = _VARINT.findall(content, _HEADER.size)
+    _require_token(len(varints) % 2 == 0 and b"".join(varints) == content[_HEADER.size :], "has a malformed entry")
+    values = [sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint)) for varint in varints]
+    for shard_id in values[::2]:
+        _require_token(shard_id < SHARD_ID_LIMIT, f"has invalid {shard_id=}")
+    return dict(zip(values[::2], values[1::2], strict=True))
+
+
+def _require_token(is_valid: bool, reason: str) -> None:
+    if not is_valid:
+        raise NotAppliedError(f"BADTOKEN token {reason}")
+
+
+def _encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
+
+
+def _compute_crc_table_entry(crc: int) -> int:
+    for _ in range(8):
+        crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc
+
+
+_CRC_TABLE = [_compute_crc_table_entry(byte) for byte in range(256)]
+
+
+def _compute_checksum(content: bytes) -> bytes:
+    crc = 0xFFFFFFFF
+    for byte in content:
+        crc = crc >> 8 ^ _CRC_TABLE[(crc ^ byte) & 0xFF]
+    return (crc ^ 0xFFFFFFFF).to_bytes(_CHECKSUM_BYTES)
