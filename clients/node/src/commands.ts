@@ -53,9 +53,9 @@ export const countFields = (key: Bytes) => createCommand(decodeInteger, "HLEN", 
 export const scanFields = (key: Bytes, cursor: string, count: number) =>
   createCommand(createPageDecoder(decodeTextMap), "HSCAN", key, cursor, "COUNT", count);
 
-/** The result is true if the field is new. */
+/** The result is 1 if the field is new, and otherwise 0. */
 export const setField = (key: Bytes, field: Bytes, value: Argument) =>
-  createCommand(decodeBoolean, "HSET", key, field, value);
+  createCommand(decodeInteger, "HSET", key, field, value);
 
 /** The result is the number of new fields. */
 export const setFields = (key: Bytes, fields: Map<Bytes, Argument> | Record<string, Argument>) =>
@@ -77,13 +77,13 @@ export const setValue = (key: Bytes, value: Argument, lifetimeMillis?: number) =
   createCommand(isPresent, "SET", key, value, ...formatLifetime(lifetimeMillis));
 
 /** The result is false if the key exists. */
-export const setValueIfAbsent = (key: Bytes, value: Argument, lifetimeMillis?: number) =>
+export const setValueIfMissing = (key: Bytes, value: Argument, lifetimeMillis?: number) =>
   createCommand(isPresent, "SET", key, value, "NX", ...formatLifetime(lifetimeMillis));
 
 export const incrementValue = (key: Bytes, increment: number | bigint) =>
   createCommand(decodeInteger, "INCRBY", key, increment);
 
-export const deleteValueIfEqual = (key: Bytes, value: Argument) => createCommand(decodeBoolean, "DELIFEQ", key, value);
+export const deleteKeyIfEqual = (key: Bytes, value: Argument) => createCommand(decodeBoolean, "DELIFEQ", key, value);
 
 export const deleteKeys = (...keys: Bytes[]) => createCommand(decodeInteger, "DEL", ...keys);
 

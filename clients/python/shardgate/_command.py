@@ -1,6 +1,6 @@
 import re
 from dataclasses import dataclass, replace
-from typing import Final, Generic, Self, TypeAlias, TypeVar
+from typing import Generic, Self, TypeAlias, TypeVar
 
 from ._topology import get_hash_tag
 from .decoders import Decoder
@@ -18,16 +18,16 @@ _READ_NAMES = {
 _MAX_REQUEST_ID_BYTES = 128
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(frozen=True, slots=True, eq=False)
 class Command(Generic[T_co]):
     """An immutable, reusable command whose result has type T_co. hash_tag is that of its first key."""
 
-    arguments: Final[tuple[bytes, ...]]
-    decode_reply: Final[Decoder[T_co]]
-    hash_tag: Final[bytes]
-    is_write: Final[bool]
-    is_fresh: Final[bool] = False
-    request_id: Final[str | None] = None
+    arguments: tuple[bytes, ...]
+    decode_reply: Decoder[T_co]
+    hash_tag: bytes
+    is_write: bool
+    is_fresh: bool = False
+    request_id: str | None = None
 
     def with_fresh_read(self) -> Self:
         """The read also sees what other sessions have just written."""

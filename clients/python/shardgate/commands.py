@@ -86,9 +86,9 @@ def scan_fields(key: Name, cursor: int, count: int) -> Command[ScanPage[dict[str
     return create_command(_create_page_decoder(_decode_text_dict), "HSCAN", key, cursor, "COUNT", count)
 
 
-def set_field(key: Name, field: Name, value: Argument) -> Command[bool]:
-    """The result is True if the field is new."""
-    return create_command(decode_boolean, "HSET", key, field, value)
+def set_field(key: Name, field: Name, value: Argument) -> Command[int]:
+    """The result is 1 if the field is new, and otherwise 0."""
+    return create_command(decode_integer, "HSET", key, field, value)
 
 
 def set_fields(key: Name, fields: Mapping[str, Argument]) -> Command[int]:
@@ -117,7 +117,7 @@ def set_value(key: Name, value: Argument, *, lifetime_millis: int | None = None)
     return create_command(_is_present, "SET", key, value, *_format_lifetime(lifetime_millis))
 
 
-def set_value_if_absent(key: Name, value: Argument, *, lifetime_millis: int | None = None) -> Command[bool]:
+def set_value_if_missing(key: Name, value: Argument, *, lifetime_millis: int | None = None) -> Command[bool]:
     """The result is False if the key exists."""
     return create_command(_is_present, "SET", key, value, "NX", *_format_lifetime(lifetime_millis))
 
@@ -126,7 +126,7 @@ def increment_value(key: Name, increment: int) -> Command[int]:
     return create_command(decode_integer, "INCRBY", key, increment)
 
 
-def delete_value_if_equal(key: Name, value: Argument) -> Command[bool]:
+def delete_key_if_equal(key: Name, value: Argument) -> Command[bool]:
     return create_command(decode_boolean, "DELIFEQ", key, value)
 
 

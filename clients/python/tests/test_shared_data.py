@@ -1,0 +1,78 @@
+"""Runs the cases of clients/testdata, which the other clients run too."""
+
+import asyncio
+import json
+import re
+from pathlib import Path
+
+from shardgate import AsyncSession, ShardgateError, create_command, decoders
+from shardgate._token import encode_token, parse_token
+from shardgate._topology import Topology, get_hash_tag
+
+from .fake_router import FakeRouterTestCase
+
+DATA_DIRECTORY = Path(__file__).parents[2] / "testdata"
+VECTORS = json.loads((DATA_DIRECTORY / "vectors.json").read_bytes())
+
+
+async def execute_call(session: AsyncSession, request_id: str, *arguments: str) -> str:
+    command = create_command(decoders.decode_text, *arguments)
+    try:
+        return await session.execute_command(command if request_id == "-" else command.with_request_id(request_id))
+    except ShardgateError as error:
+        return f"{type(error).__name__} {error.error_code}"
+
+
+class SharedDataTest(FakeRouterTestCase):
+    async def test_calls_follow_the_scenarios(self) -> None:
+        for scenario in (DATA_DIRECTORY / "call-scenarios.txt").read_text().split("\nscenario ")[1:]:
+            title, *lines = scenario.strip().splitlines()
+            with self.subTest(title):
+                await self.run_scenario(lines)
+
+    async def run_scenario(self, lines: list[str]) -> None:
+        router = await self.start_router()
+        session = (await self.connect_client(router)).create_session()
+        outcomes: dict[str, asyncio.Task[str]] = {}
+        call_ids: dict[str, str] = {}
+        request_ids: dict[str, str] = {}
+        for line in lines:
+            match line.replace("|", "\r\n").split(" "):
+                case ["start", name, *operands]:
+                    outcomes[name] = asyncio.create_task(execute_call(session, *operands))
+                case ["receive", name, *expected]:
+                    call_ids[name], sequence, fresh, request_id, *_ = await router.receive_call()
+                    id_change = "same" if request_id == request_ids.get(name) else "new"
+                    self.assertEqual([sequence, fresh, id_change if request_id else "none"], expected, line)
+                    request_ids[name] = request_id
+                case ["reply", name, sequence, *words]:
+                    router.writer.write(f"*3\r\n:{call_ids[name]}\r\n:{sequence}\r\n{' '.join(words)}".encode())
+                case ["fragment", name, sequence, remaining_bytes, text]:
+                    header = f">4\r\n:{call_ids[name]}\r\n:{sequence}\r\n:{remaining_bytes}\r\n"
+                    router.writer.write(f"{header}${len(text)}\r\n{text}\r\n".encode())
+                case ["push", text]:
+                    router.writer.write(text.encode())
+                case ["disconnect"]:
+                    router.writer.close()
+                case ["expect", name, *words]:
+                    self.assertEqual(await outcomes[name], " ".join(words), line)
+                case _:
+                    self.fail(f"invalid {line=}")
+
+    def test_keys_have_the_same_shards_as_in_the_router(self) -> None:
+        topology = Topology()
+        topology.read_handshake([int(VECTORS["clusterId"]), 3, [[b"eu", 5]]])
+        for shard_id in VECTORS["childIds"]:
+            topology.add_shard(shard_id)
+        for key, shard_id in VECTORS["shardIdsByKey"].items():
+            self.assertEqual(topology.find_shard_id(get_hash_tag(key.encode())), shard_id, key)
+
+    def test_tokens_have_the_same_text_as_in_the_router(self) -> None:
+        cluster_id = int(VECTORS["clusterId"])
+        for token in VECTORS["tokens"]:
+            text = token["text"]
+            pairs = re.findall(r"(\d+)=(\d+)", token["entries"])
+            self.assertEqual(encode_token(cluster_id, {int(shard): int(sequence) for shard, sequence in pairs}), text)
+            self.assertEqual(encode_token(cluster_id, parse_token(cluster_id, text)), text)
+            self.assertRaisesRegex(ShardgateError, "BADTOKEN .* expected cluster_id", parse_token, cluster_id + 1, text)
+            self.assertRaisesRegex(ShardgateError, "BADTOKEN .* checksum", parse_token, cluster_id, "B" + text[1:])
