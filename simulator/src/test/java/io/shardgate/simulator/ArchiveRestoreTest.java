@@ -223,6 +223,7 @@ class ArchiveRestoreTest {
                         SimulatedArchive.URL,
                         backup.archive.clusterId(),
                         backup.archive.listPoints().getLast().formatName()),
-                List.of());
+                List.of(),
+                backup.archive.readPoint(backup.archive.listPoints().getLast()).listShardIds());
     }
 }

@@ -166,7 +166,7 @@ public final class LoadContext {
                 generatorIndex,
                 kind,
                 answer.outcome(),
-                shardId,
+                dataset.getKnownShards().findShardId(shardId, dataset, request.playerId),
                 request.playerId,
                 sessionId,
                 startNanos - originNanos,

@@ -4,6 +4,7 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.ShardIds;
 
 /**
  * The outcome of a {@link ShardRequest}.
@@ -11,13 +12,14 @@ import io.shardgate.protocol.RespWriter;
  * @param reply one RESP3 value, possibly an error
  * @param sequence the shard sequence that the reply reflects, or {@code NO_SEQUENCE} if no node answered
  * @param transactionSequence see {@link io.shardgate.core.message.DataMessage.DataReply}
+ * @param shardId the shard under which a session records {@code sequence}, which a split may have changed since the request
  */
-public record CallResult(Status status, byte[] reply, long sequence, long transactionSequence) {
+public record CallResult(Status status, byte[] reply, long sequence, long transactionSequence, int shardId) {
     /** The {@code transactionSequence} of the result of a transaction on several slots. */
     private static final long OWN_TRANSACTION = Long.MAX_VALUE;
 
     public CallResult(Status status, byte[] reply, long sequence) {
-        this(status, reply, sequence, 0);
+        this(status, reply, sequence, 0, ShardIds.NO_SHARD);
     }
 
     public enum Status {
@@ -30,6 +32,8 @@ public record CallResult(Status status, byte[] reply, long sequence, long transa
         /** The write may have been applied, or may be applied later. */
         TIMEOUT,
         BADTOKEN,
+        /** A read of several slots was not executed, because its shard was split. Its command must be planned again. */
+        SPLIT,
         /** Not applied, now or later. A retry helps only after space was freed. */
         NOSPACE,
         /** An ordered request was not applied, now or later, because its shard is down or its slot has an unresolved write. */
@@ -46,6 +50,9 @@ public record CallResult(Status status, byte[] reply, long sequence, long transa
             NO_SEQUENCE);
     public static final CallResult BEHIND_UNRESOLVED_WRITE = createError(
             Status.CLUSTERDOWN, "not executed, because the outcome of an earlier write on its slot is unknown");
+
+    public static final CallResult SPLIT =
+            new CallResult(Status.SPLIT, RespWriter.encodeError("TRYAGAIN the shard was split"), NO_SEQUENCE);
 
     public static final CallResult REPLY_TOO_LARGE = createCommandError(Limits.REPLY_TOO_LARGE_ERROR);
 
@@ -86,11 +93,11 @@ public record CallResult(Status status, byte[] reply, long sequence, long transa
     }
 
     public CallResult withReply(byte[] newReply) {
-        return new CallResult(status, newReply, sequence, transactionSequence);
+        return new CallResult(status, newReply, sequence, transactionSequence, shardId);
     }
 
     /** Returns this result of a home as that of its whole transaction. */
     public CallResult asTransactionResult() {
-        return new CallResult(status, reply, sequence, OWN_TRANSACTION);
+        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId);
     }
 }

@@ -9,6 +9,7 @@ import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.ShardDispute;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskHost;
 import io.shardgate.simulator.disk.DiskObserver;
@@ -82,6 +83,15 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
         copies.checkpointIdsByShardId.put(storeId.shardId(), checkpointId);
         copies.installationIndexesByShardId.put(
                 storeId.shardId(), host.getImage().getLastLogIndex());
+    }
+
+    @Override
+    public void handleClone(DiskHost host, StoreId storeId, StoreId sourceId) {
+        ProcessCopies copies = getCopies(host);
+        handleInstallation(host, storeId, copies.checkpointIdsByShardId.getOrDefault(sourceId.shardId(), ""));
+        if (copies.confirmedShardIds.contains(sourceId.shardId())) {
+            copies.confirmedShardIds.add(storeId.shardId());
+        }
     }
 
     @Override
@@ -186,8 +196,8 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
 
     private void checkScrubEnd(StorageHost primary, long index, long term, ScrubEnd end) {
         long distinctCount = end.digests().stream().distinct().count();
-        boolean isJustified =
-                alteredShardIds.contains(end.shardId()) && (distinctCount == 3 || hasCopiedMajority(primary, end));
+        boolean isJustified = ShardIds.streamPath(end.shardId()).anyMatch(alteredShardIds::contains)
+                && (distinctCount == 3 || hasCopiedMajority(primary, end));
         GroupShard shard = new GroupShard(primary.getGroupId(), end.shardId());
         // A later scrub of an open dispute can void its decision.
         if (isJustified || (!end.disputedDiskIds().isEmpty() && disputedShards.contains(shard))) {

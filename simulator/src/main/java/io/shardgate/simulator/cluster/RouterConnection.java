@@ -12,6 +12,7 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class RouterConnection {
     private final ArrayDeque<Consumer<Reply>> callbacks = new ArrayDeque<>();
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
+    private OptionalInt announcedShardId = OptionalInt.empty();
     private long replyTimeoutNanos = 2 * SECOND;
 
     /** Commands that are sent at the same time arrive as one packet. */
@@ -87,6 +89,11 @@ public final class RouterConnection {
         sendCommand(command, reply -> (reply.isError() ? onError : onSuccess).accept(reply));
     }
 
+    /** Returns the last child that the router has announced. */
+    public OptionalInt findAnnouncedShardId() {
+        return announcedShardId;
+    }
+
     public void closeConnection() {
         callRouter(ClientConnection::handleClose);
         routerSide = null;
@@ -115,8 +122,11 @@ public final class RouterConnection {
         parser.appendBytes(Unpooled.wrappedBuffer(bytes));
         while (parser.parseNextReply()) {
             if (parser.isPush()) {
-                // The workload does not need the announcement of a pool.
-                parser.skipValue();
+                Reply push = Reply.convertValue(parser.readValue());
+                if (push.getElement(0).getText().equals("shard")) {
+                    announcedShardId =
+                            OptionalInt.of(Integer.parseInt(push.getElement(1).getText()));
+                }
                 continue;
             }
             Reply reply = Reply.convertValue(parser.readValue());

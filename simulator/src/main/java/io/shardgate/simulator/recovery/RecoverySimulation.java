@@ -17,6 +17,7 @@ import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -28,6 +29,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
@@ -40,7 +42,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** A run in which groups lose two or three disks at random times and move steps, and an operator recovers them. */
 public final class RecoverySimulation {
@@ -55,7 +59,8 @@ public final class RecoverySimulation {
             Activate.class,
             ActivationNotice.class,
             MoveOutEnd.class,
-            MoveOutAbort.class);
+            MoveOutAbort.class,
+            ControlEntry.Split.class);
 
     private final SimulationContext context;
     private final SeededRandom random;
@@ -115,9 +120,11 @@ public final class RecoverySimulation {
         List<ShardStatus> shards = cluster.fetchStatus().shards();
         absentSequences
                 .keySet()
-                .removeIf(shardId -> shardId >= shards.size()
-                        || shards.get(shardId).groupId()
-                                != absentHosts.getFirst().getGroupId());
+                .removeIf(shardId -> !shards.stream()
+                        .filter(shard -> ShardIds.containsShard(shardId, shard.shardId()))
+                        .map(ShardStatus::groupId)
+                        .collect(Collectors.toSet())
+                        .equals(Set.of(absentHosts.getFirst().getGroupId())));
         Map<Integer, BooleanSupplier> lossDetectorsByShardId = new HashMap<>();
         absentSequences.forEach((shardId, sequence) ->
                 lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));
@@ -295,7 +302,7 @@ public final class RecoverySimulation {
         return host.getImage().listQuarantines().stream()
                 .anyMatch(quarantine -> quarantine.hasDifferentContent()
                         && quarantine.storeId() != null
-                        && quarantine.storeId().shardId() == shardId);
+                        && ShardIds.haveCommonSlots(quarantine.storeId().shardId(), shardId));
     }
 
     /** A member that holds lost writes must stop, or else take them out of use before it is verified, and quarantine them. */

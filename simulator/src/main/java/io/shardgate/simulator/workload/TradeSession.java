@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
@@ -25,7 +26,7 @@ final class TradeSession {
 
     /** {@code requestId} is empty for a read, and {@code shardId} is that of the command's first key. */
     void sendCommand(RouterHost router, int shardId, String requestId, List<String> command, Consumer<Reply> callback) {
-        if (!token.equals(SessionToken.NEW) && random.nextBoolean(0.3)) {
+        if (!token.equals(SessionToken.NEW) && random.nextBoolean(0.3) && !hasChildEntry()) {
             sendCall(router, shardId, requestId, command, callback);
             return;
         }
@@ -59,5 +60,11 @@ final class TradeSession {
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));
+    }
+
+    /** {@link #sendCall} uses only the entries of root shards. */
+    private boolean hasChildEntry() {
+        return SessionToken.parseToken(token.getBytes(US_ASCII)).findMaxSequence(shardId -> !ShardIds.isRoot(shardId))
+                != SessionToken.NO_SEQUENCE;
     }
 }

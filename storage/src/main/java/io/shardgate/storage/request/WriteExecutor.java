@@ -38,6 +38,7 @@ final class WriteExecutor {
     private final Set<WriteOperation> chunkOwners = new LinkedHashSet<>();
 
     private final ShardMaintenance maintenance;
+    private final TrimScheduler trims;
 
     WriteExecutor(WriteContext context, MemberData data, Primary primary, PendingReplies pendingReplies) {
         this.context = context;
@@ -47,6 +48,7 @@ final class WriteExecutor {
         expiryClock = new ExpiryClock(primary.getGroupClock(), data.state());
         clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
         sweeper = new ExpirySweeper(context, data, appender, expiryClock);
+        trims = new TrimScheduler(context, data, appender);
         maintenance = new ShardMaintenance(context, data.replicas(), appender);
     }
 
@@ -122,6 +124,7 @@ final class WriteExecutor {
         maintenance.logCleanup(
                 shard, isWritable, reader -> context.engine().discardUnreferencedChunks(reader, usedSequences));
         maintenance.startConversion(shard, isWritable);
+        trims.startTrim(shard, isWritable);
         sweeper.startSweep(shard, isWritable);
     }
 
