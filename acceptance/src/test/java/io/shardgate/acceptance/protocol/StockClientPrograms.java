@@ -2,6 +2,7 @@ package io.shardgate.acceptance.protocol;
 
 import static io.shardgate.acceptance.fixture.Prerequisites.requirePrerequisite;
 import static io.shardgate.acceptance.fixture.RunningCommand.findProgram;
+import static io.shardgate.acceptance.fixture.RunningCommand.findPythonInterpreter;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgramWithEnvironment;
 
@@ -10,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Returns the command lines of the programs in {@code stock-clients}, or skips the test if a prerequisite is missing. */
 final class StockClientPrograms {
@@ -30,14 +30,7 @@ final class StockClientPrograms {
     }
 
     static List<String> findPythonProgram(String fileName) {
-        Optional<String> interpreter = runProgram("bash", "-c", "type -ap python3")
-                .stdout()
-                .lines()
-                .filter(candidate -> runProgram(candidate, "-c", "import redis").exitCode() == 0)
-                .findFirst();
-        requirePrerequisite(interpreter.isPresent(), "no python3 on PATH has redis-py");
-        return List.of(
-                interpreter.orElseThrow(), SOURCE_DIRECTORY.resolve(fileName).toString());
+        return List.of(findPythonInterpreter("import redis"), SOURCE_DIRECTORY.resolve(fileName).toString());
     }
 
     static List<String> buildGoProgram(String fileName, Path directory) {
