@@ -34,7 +34,7 @@ final class ClientPackages {
     }
 
     static List<String> installPythonProgram(Path directory) {
-        String interpreter = findPythonInterpreter("import pip, setuptools; from hiredis import PushNotification");
+        String interpreter = findPythonInterpreter("import setuptools, pip; from hiredis import PushNotification");
         String script = """
                 mkdir -p "$1/source"
                 cp -R "$0"/{pyproject.toml,shardgate} "$1/source"
