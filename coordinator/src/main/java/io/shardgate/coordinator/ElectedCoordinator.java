@@ -53,6 +53,7 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
@@ -206,6 +207,7 @@ final class ElectedCoordinator {
             case HandoffNotice notice -> tracker.relayHandoff(notice);
             case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
             case TransactionReport report -> statusBuilder.handleTransactionReport(report);
+            case CertificateReport report -> statusBuilder.handleCertificateReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))
