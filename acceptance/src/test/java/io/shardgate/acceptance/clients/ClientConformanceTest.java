@@ -57,10 +57,14 @@ class ClientConformanceTest {
             JavaParticipant participant = new JavaParticipant(client);
             Future<?> reader = executor.submit(() -> participant.runReader(NAMES));
             Map<String, Future<Long>> roundCounts = Map.of(
-                    JavaParticipant.NAME, executor.submit(participant::runWriter),
-                    "node", executor.submit(() -> waitForRoundCount(node)),
-                    "asyncio", executor.submit(() -> waitForRoundCount(asyncio)),
-                    "blocking", executor.submit(() -> waitForRoundCount(blocking)));
+                    JavaParticipant.NAME,
+                    executor.submit(participant::runWriter),
+                    "node",
+                    executor.submit(() -> waitForRoundCount(node)),
+                    "asyncio",
+                    executor.submit(() -> waitForRoundCount(asyncio)),
+                    "blocking",
+                    executor.submit(() -> waitForRoundCount(blocking)));
             List<Future<?>> tasks = new ArrayList<>(roundCounts.values());
             tasks.add(reader);
 
@@ -98,8 +102,10 @@ class ClientConformanceTest {
     private static void waitForRounds(JavaParticipant participant, List<Future<?>> tasks) throws Exception {
         for (String name : NAMES) {
             long expectedCount = participant.readProgress(name).roundCount() + ROUNDS_PER_PHASE;
-            await(name).atMost(WAIT_TIMEOUT).until(() -> tasks.stream().anyMatch(Future::isDone)
-                    || participant.readProgress(name).roundCount() >= expectedCount);
+            await(name)
+                    .atMost(WAIT_TIMEOUT)
+                    .until(() -> tasks.stream().anyMatch(Future::isDone)
+                            || participant.readProgress(name).roundCount() >= expectedCount);
         }
         for (Future<?> task : tasks) {
             if (task.isDone()) {
@@ -117,8 +123,12 @@ class ClientConformanceTest {
                 "$0" req -x509 -newkey rsa:2048 -nodes -days 1 -subj /CN=node -addext "subjectAltName=IP:$1" -keyout "$2" -out "$3"
                 """;
         Path keyFile = directory.resolve("node.key");
-        runProgram("bash", "-c", script, findProgram("openssl"), HOST, keyFile, getCertificateFile()).assertSuccess();
-        return ClusterFixture.startCluster(2, 2, 2,
+        runProgram("bash", "-c", script, findProgram("openssl"), HOST, keyFile, getCertificateFile())
+                .assertSuccess();
+        return ClusterFixture.startCluster(
+                2,
+                2,
+                2,
                 "--tls-certificate=" + getCertificateFile(),
                 "--tls-ca=" + getCertificateFile(),
                 "--tls-key=" + keyFile,
@@ -130,14 +140,17 @@ class ClientConformanceTest {
         KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
         trustStore.load(null, null);
         try (InputStream input = Files.newInputStream(getCertificateFile())) {
-            trustStore.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+            trustStore.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
         }
         TrustManagerFactory trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         trustManagers.init(trustStore);
         SSLContext sslContext = SSLContext.getInstance("TLS");
         sslContext.init(null, trustManagers.getTrustManagers(), null);
         ShardgateClient client = ShardgateClient.connectToCluster(new ClientSettings(listRouters(cluster))
-                .setSslContext(sslContext).setPassword(PASSWORD).setCallTimeout(WAIT_TIMEOUT));
+                .setSslContext(sslContext)
+                .setPassword(PASSWORD)
+                .setCallTimeout(WAIT_TIMEOUT));
         Session session = client.createSession();
         for (String key : JavaParticipant.listKeys("account")) {
             session.executeCommand(Commands.incrementField(key, "gold", JavaParticipant.INITIAL_GOLD));
@@ -147,7 +160,12 @@ class ClientConformanceTest {
 
     private RunningCommand startParticipant(ClusterFixture cluster, List<String> program, String name) {
         List<String> command = new ArrayList<>(program);
-        command.addAll(List.of(getCertificateFile().toString(), PASSWORD, String.join(",", listRouters(cluster)), name, String.join(",", NAMES)));
+        command.addAll(List.of(
+                getCertificateFile().toString(),
+                PASSWORD,
+                String.join(",", listRouters(cluster)),
+                name,
+                String.join(",", NAMES)));
         return new RunningCommand(command, Map.of());
     }
 

@@ -29,8 +29,10 @@ final class ClientPackages {
                 npm install --ignore-scripts ../source/*.tgz
                 cp -R ../source/dist/{examples,test} .
                 """;
-        runProgram("bash", "-ec", script, CHECKOUT_DIRECTORY.resolve("clients/node"), directory).assertSuccess();
-        return List.of("node", directory.resolve("application/test/conformance.js").toString());
+        runProgram("bash", "-ec", script, CHECKOUT_DIRECTORY.resolve("clients/node"), directory)
+                .assertSuccess();
+        return List.of(
+                "node", directory.resolve("application/test/conformance.js").toString());
     }
 
     static List<String> installPythonProgram(Path directory) {
@@ -43,7 +45,9 @@ final class ClientPackages {
                 "$2" -m pip install --no-index --no-deps --target application ./*.whl
                 cp -R "$0"/{examples,tests/conformance.py} application
                 """;
-        runProgram("bash", "-ec", script, CHECKOUT_DIRECTORY.resolve("clients/python"), directory, interpreter).assertSuccess();
-        return List.of(interpreter, directory.resolve("application/conformance.py").toString());
+        runProgram("bash", "-ec", script, CHECKOUT_DIRECTORY.resolve("clients/python"), directory, interpreter)
+                .assertSuccess();
+        return List.of(
+                interpreter, directory.resolve("application/conformance.py").toString());
     }
 }

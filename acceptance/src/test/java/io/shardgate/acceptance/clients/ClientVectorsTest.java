@@ -33,7 +33,14 @@ class ClientVectorsTest {
                 // Only the oldest entry does not fit. It is a child, so its parent is dropped too.
                 createTokenVector(1L << 62, IntStream.concat(IntStream.of(16_390), IntStream.range(0, 37))));
         Map<String, Object> vectors = new TreeMap<>(Map.of(
-                "clusterId", Long.toString(CLUSTER_ID), "childIds", CHILD_IDS, "shardIdsByKey", computeShardIds(), "tokens", tokens));
+                "clusterId",
+                Long.toString(CLUSTER_ID),
+                "childIds",
+                CHILD_IDS,
+                "shardIdsByKey",
+                computeShardIds(),
+                "tokens",
+                tokens));
         String expected = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(vectors) + "\n";
         Path expectedFile = Files.writeString(Path.of("target/vectors.json").toAbsolutePath(), expected);
 
@@ -45,8 +52,10 @@ class ClientVectorsTest {
 
     /** Includes a key for the first and the last slot of every shard. */
     private static Map<String, Integer> computeShardIds() {
-        PoolTable pools = PoolTable.createInitial(CLUSTER_ID, 3).withPool("eu", 5).withShards(CHILD_IDS);
-        List<String> keys = new ArrayList<>(List.of("", "{}a", "a}b", "{a", "x{{a}}", "{é}x", "{@eu}", "{@default:a}", "x{@eu:a}"));
+        PoolTable pools =
+                PoolTable.createInitial(CLUSTER_ID, 3).withPool("eu", 5).withShards(CHILD_IDS);
+        List<String> keys =
+                new ArrayList<>(List.of("", "{}a", "a}b", "{a", "x{{a}}", "{é}x", "{@eu}", "{@default:a}", "x{@eu:a}"));
         for (int shardId : pools.listShardIds()) {
             String prefix = pools.getPoolOfShard(shardId).index() == 0 ? "key" : "@eu:";
             SlotRange slots = pools.getSlots(shardId);

@@ -33,14 +33,19 @@ record JavaParticipant(ShardgateClient client) {
         while (isRunning()) {
             roundCount++;
             String countText = Long.toString(roundCount);
-            Transaction transaction = new Transaction().requireField(chooseElement(listKeys(NAME)), "joint", Comparison.EQ, roundCount - 1);
+            Transaction transaction = new Transaction()
+                    .requireField(chooseElement(listKeys(NAME)), "joint", Comparison.EQ, roundCount - 1);
             for (String key : listKeys(NAME)) {
-                assertThat(session.executeCommand(Commands.incrementField(key, "single", 1))).isEqualTo(roundCount);
-                assertThat(session.executeCommand(Commands.getField(key, "single"))).contains(countText);
+                assertThat(session.executeCommand(Commands.incrementField(key, "single", 1)))
+                        .isEqualTo(roundCount);
+                assertThat(session.executeCommand(Commands.getField(key, "single")))
+                        .contains(countText);
                 transaction.addCommand(Commands.incrementField(key, "joint", 1));
             }
-            assertThat(session.executeCommand(transaction.buildCommand()).isApplied()).isTrue();
-            session.executeCommand(Commands.setFields("progress:" + NAME, Map.of("roundCount", countText, "token", session.exportToken())));
+            assertThat(session.executeCommand(transaction.buildCommand()).isApplied())
+                    .isTrue();
+            session.executeCommand(Commands.setFields(
+                    "progress:" + NAME, Map.of("roundCount", countText, "token", session.exportToken())));
             String payerKey = chooseElement(listKeys("account"));
             session.executeCommand(new Transaction()
                     .requireField(payerKey, "gold", Comparison.GE, 7)
@@ -56,7 +61,8 @@ record JavaParticipant(ShardgateClient client) {
         Map<String, Long> lastCounts = new HashMap<>();
         while (isRunning()) {
             String writerName = chooseElement(allNames);
-            lastCounts.put(writerName, checkJointCounters(session, writerName, lastCounts.getOrDefault(writerName, 0L)));
+            lastCounts.put(
+                    writerName, checkJointCounters(session, writerName, lastCounts.getOrDefault(writerName, 0L)));
             Progress progress = readProgress(writerName);
             Session resumedSession = client.resumeSession(progress.token());
             checkJointCounters(resumedSession, writerName, progress.roundCount());
@@ -67,23 +73,31 @@ record JavaParticipant(ShardgateClient client) {
     record Progress(long roundCount, String token) {}
 
     Progress readProgress(String writerName) {
-        Map<String, String> fields = client.createSession().executeCommand(Commands.getAllFields("progress:" + writerName));
-        return new Progress(Long.parseLong(fields.getOrDefault("roundCount", "0")), fields.getOrDefault("token", "NEW"));
+        Map<String, String> fields =
+                client.createSession().executeCommand(Commands.getAllFields("progress:" + writerName));
+        return new Progress(
+                Long.parseLong(fields.getOrDefault("roundCount", "0")), fields.getOrDefault("token", "NEW"));
     }
 
     static void checkTotalGold(Session session) {
-        List<Command<Optional<String>>> reads = listKeys("account").stream().map(key -> Commands.getField(key, "gold")).toList();
+        List<Command<Optional<String>>> reads = listKeys("account").stream()
+                .map(key -> Commands.getField(key, "gold"))
+                .toList();
         Transaction audit = new Transaction();
         reads.forEach(audit::addCommand);
         TransactionResult snapshot = session.executeCommand(audit.buildCommand());
-        assertThat(reads.stream().mapToInt(read -> Integer.parseInt(snapshot.getResult(read).orElseThrow())).sum())
+        assertThat(reads.stream()
+                        .mapToInt(read ->
+                                Integer.parseInt(snapshot.getResult(read).orElseThrow()))
+                        .sum())
                 .isEqualTo(INITIAL_GOLD * HASH_TAGS.size());
     }
 
     private static long checkJointCounters(Session session, String writerName, long minCount) {
         long lastCount = minCount;
         for (String key : listKeys(writerName)) {
-            long count = Long.parseLong(session.executeCommand(Commands.getField(key, "joint")).orElse("0"));
+            long count = Long.parseLong(
+                    session.executeCommand(Commands.getField(key, "joint")).orElse("0"));
             assertThat(count).as(key).isGreaterThanOrEqualTo(lastCount);
             lastCount = count;
         }

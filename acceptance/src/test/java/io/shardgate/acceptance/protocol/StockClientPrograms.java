@@ -30,7 +30,9 @@ final class StockClientPrograms {
     }
 
     static List<String> findPythonProgram(String fileName) {
-        return List.of(findPythonInterpreter("import redis"), SOURCE_DIRECTORY.resolve(fileName).toString());
+        return List.of(
+                findPythonInterpreter("import redis"),
+                SOURCE_DIRECTORY.resolve(fileName).toString());
     }
 
     static List<String> buildGoProgram(String fileName, Path directory) {

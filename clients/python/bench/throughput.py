@@ -10,6 +10,7 @@ from typing import Any
 
 import redis
 import redis.asyncio
+
 from shardgate import AsyncClient, AsyncSession, Client, ClientSettings, Session, commands
 
 RUN_SECONDS = 2
@@ -47,7 +48,9 @@ def run_blocking_player(driver: Any, end_time: float) -> int:
     return command_count
 
 
-async def compare_drivers(player_count: int, run_player: Callable[[Any, float], Awaitable[int]], drivers: dict[str, Callable[[], object]]) -> None:
+async def compare_drivers(
+    player_count: int, run_player: Callable[[Any, float], Awaitable[int]], drivers: dict[str, Callable[[], object]]
+) -> None:
     for name, create_driver in 3 * list(drivers.items()):
         start_time, start_cpu_time = time.monotonic(), time.process_time()
         players = [run_player(create_driver(), start_time + RUN_SECONDS) for _ in range(player_count)]
@@ -62,13 +65,25 @@ async def run_benchmark(router: str) -> None:
     settings = ClientSettings([router])
     async_redis = redis.asyncio.Redis.from_url(f"redis://{router}", decode_responses=True)
     async with await AsyncClient.connect_to_cluster(settings) as async_client, async_redis:
-        await compare_drivers(64, run_async_player,
-            {"shardgate-asyncio": lambda: SessionDriver(async_client.create_session()), "redis-py-asyncio": lambda: async_redis})
+        await compare_drivers(
+            64,
+            run_async_player,
+            {
+                "shardgate-asyncio": lambda: SessionDriver(async_client.create_session()),
+                "redis-py-asyncio": lambda: async_redis,
+            },
+        )
     blocking_redis = redis.Redis.from_url(f"redis://{router}", decode_responses=True)
     with Client.connect_to_cluster(settings) as client:
         for thread_count in (16, 1):
-            await compare_drivers(thread_count, lambda driver, end_time: asyncio.to_thread(run_blocking_player, driver, end_time),
-                {"shardgate-blocking": lambda: SessionDriver(client.create_session()), "redis-py": lambda: blocking_redis})
+            await compare_drivers(
+                thread_count,
+                lambda driver, end_time: asyncio.to_thread(run_blocking_player, driver, end_time),
+                {
+                    "shardgate-blocking": lambda: SessionDriver(client.create_session()),
+                    "redis-py": lambda: blocking_redis,
+                },
+            )
 
 
 if __name__ == "__main__":
