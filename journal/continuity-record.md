@@ -14,7 +14,7 @@ have the state of a run without that write.
 | Trust a restarted disk, as Raft does | Loses that write |
 | Record each commit a third time | Puts the asynchronous follower or ZooKeeper on the write path |
 | Exclude a failed primary at the start of the next term | Shortens one window, and helps in neither other case |
-| Keep evidence that does not revert with the directory | Chosen; `docs/safety.md` has the rules |
+| Keep evidence that does not revert with the directory | Chosen; `docs/internals/safety.md` has the rules |
 
 ## Who remembers that a log was verified
 

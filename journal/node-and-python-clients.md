@@ -19,7 +19,7 @@ would show that, so the vectors use 3 and 5 shards, and the first and last slot 
 
 ## Throughput
 
-The workload is in `docs/node-and-python.md`. The host's load average was above 120 on 32 cores. Commands/s, in the order of the runs:
+The workload is in `docs/guide/node-and-python.md`. The host's load average was above 120 on 32 cores. Commands/s, in the order of the runs:
 
 | Client | Just after the cluster's start | A minute later; the first is the client's warm-up |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 With a row for each field, a login was thousands of iterator steps, deleted items stayed as tombstones, and the row cache was capped at 2 GiB.
-On a shard of real players, 95% of writes needed a worker thread. docs/rows.md describes the result.
+On a shard of real players, 95% of writes needed a worker thread. docs/internals/rows.md describes the result.
 
 ## Decisions
 

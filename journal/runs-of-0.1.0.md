@@ -1,12 +1,12 @@
 # Scenario and fleet runs of release 0.1.0
 
-These are the complete runs behind the summary in [docs/scenarios.md](../docs/scenarios.md). They describe release 0.1.0 (commit 9a8acca) and the
+These are the complete runs behind the summary in [docs/reference/scenarios.md](../docs/reference/scenarios.md). They describe release 0.1.0 (commit 9a8acca) and the
 builds before it, which had another row layout, a fixed copy rate and no fair queues.
 
 ## Scenarios
 
 `bin/run-scenario EXPERIMENT` starts a local cluster, runs one experiment, checks its history and deletes the cluster.
-It needs `jq`. [docs/bench.md](../docs/bench.md) describes the workloads.
+It needs `jq`. [docs/reference/bench.md](../docs/reference/bench.md) describes the workloads.
 
 Unless its section says otherwise, each figure is from one run on a virtual machine with 32 AMD EPYC cores and 128 GiB, which held every process and the
 generator, with `fsync` on. Every history passed `verify`. All figures except the balancer's were measured on release 0.1.0.
@@ -180,7 +180,7 @@ rows are in memory, so it shares the queue of the cold requests.
 ## Fleet measurements
 
 The reference fleet is 64 groups, 200 routers, 3 coordinators and 512 shards: 395 processes. Each figure is from one run
-unless several values are given. [docs/deployment.md](../docs/deployment.md#sizing) derives machine sizes from them.
+unless several values are given. [docs/operations/deployment.md](../docs/operations/deployment.md#sizing) derives machine sizes from them.
 All figures were measured on release 0.1.0.
 
 ### One machine

@@ -1,7 +1,7 @@
 # Simulator
 
 **Problem.** The two bounded models leave out membership change, snapshots, tokens and request-ID expiry, and are not
-the code that runs. The simulator runs the production classes; docs/simulator.md describes it. A passing seed proves
+the code that runs. The simulator runs the production classes; docs/internals/simulator.md describes it. A passing seed proves
 little unless a broken rule would have failed it, so mutants measure the simulator.
 
 ## Decisions

@@ -44,7 +44,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The production {@link Disk}. docs/storage-format.md describes its files. */
+/** The production {@link Disk}. docs/internals/storage-format.md describes its files. */
 public final class FileDisk implements Disk, AutoCloseable {
     /** The distance from the port of a storage node to that of its transfer service. */
     public static final int TRANSFER_PORT_OFFSET = 2;

@@ -1,2 +1,2 @@
-/** Runs the production state machines from a seed, with injected faults. docs/simulator.md describes its use. */
+/** Runs the production state machines from a seed, with injected faults. docs/internals/simulator.md describes its use. */
 package io.shardgate.simulator;

@@ -18,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/upgrades.md under load, between this build and {@link NextRelease}. */
+/** Follows docs/operations/upgrades.md under load, between this build and {@link NextRelease}. */
 class RollingUpgradeTest {
     private static final String STORAGE_NODE_ID = "storage-0-2";
 

@@ -23,7 +23,7 @@ class ArchitecturePageTest {
             type.getMethods().forEach(method -> existingNames.add(relativeName + "#" + method.getName()));
         }
 
-        assertThat(MarkdownPage.parseFile(CHECKOUT_DIRECTORY.resolve("docs/architecture.md"))
+        assertThat(MarkdownPage.parseFile(CHECKOUT_DIRECTORY.resolve("docs/internals/architecture.md"))
                         .listCodeSpans())
                 .filteredOn(span -> span.matches(CLASS_OR_METHOD_PATTERN))
                 .isNotEmpty()

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** Runs the commands of docs/tutorial.md in one shell, with another directory and other ports. */
+/** Runs the commands of docs/guide/tutorial.md in one shell, with another directory and other ports. */
 class TutorialTest {
     private static final int DEFAULT_BASE_PORT = 7400;
     private static final Pattern PORT = Pattern.compile("\\b74\\d\\d\\b");
@@ -50,7 +50,7 @@ class TutorialTest {
     }
 
     private static String readTranscript(ClusterFixture cluster) {
-        String transcript = MarkdownPage.parseFile(CHECKOUT_DIRECTORY.resolve("docs/tutorial.md"))
+        String transcript = MarkdownPage.parseFile(CHECKOUT_DIRECTORY.resolve("docs/guide/tutorial.md"))
                 .joinCodeBlocks("console");
         int portOffset = cluster.getBasePort() - DEFAULT_BASE_PORT;
         return PORT.matcher(transcript)

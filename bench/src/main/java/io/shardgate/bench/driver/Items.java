@@ -50,7 +50,7 @@ public final class Items {
     private static final String[] TYPES = {"sword", "shield", "helm", "boots", "ring", "bow", "staff", "cloak"};
     private static final String[] RARITIES = {"common", "common", "common", "common", "rare", "rare", "epic", "mythic"};
 
-    /** An item has one variant of each segment. Their entropy sets the compression ratio; see docs/bench.md. */
+    /** An item has one variant of each segment. Their entropy sets the compression ratio; see docs/reference/bench.md. */
     private static final byte[][][] SEGMENTS = {
         createVariants(64, index -> "\",\"type\":\"" + MATERIALS[index / 8] + "_" + TYPES[index % 8]),
         createVariants(8, index -> "\",\"rarity\":\"" + RARITIES[index]),

@@ -7,7 +7,7 @@ import io.shardgate.core.topology.RestoreSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Messages of the continuous backup, between the elected coordinator and storage nodes. docs/archive.md has the protocol. */
+/** Messages of the continuous backup, between the elected coordinator and storage nodes. docs/internals/archive.md has the protocol. */
 public sealed interface BackupMessage extends Message {
     /** Sent to each member once a second. The member keeps its log after {@code archivedIndex}, as far as its space allows. */
     @Tag(value = 480, level = 4)

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The tables of a shard. The first byte of a row's key names its table, and docs/rows.md gives the rest. The
+ * The tables of a shard. The first byte of a row's key names its table, and docs/internals/rows.md gives the rest. The
  * <em>tag prefix</em> of a key is its slot and 16 bits of the hash of its hash tag.
  */
 public final class RowTables {

@@ -2,7 +2,7 @@ package io.shardgate.disk.log;
 
 /**
  * A record of a segment: an entry, or a change of the log's end. Records are only appended, so a truncation is a record
- * too. docs/storage-format.md describes the encoding.
+ * too. docs/internals/storage-format.md describes the encoding.
  *
  * @param number consecutive over all segments, modulo 2^32
  * @param batchOffset the offset of the first record that was synced together with this one; all bytes before it were
