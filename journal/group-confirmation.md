@@ -14,7 +14,7 @@
 | Void the appointment when a coordinator's continuity record shows a rollback | Not built. A restored host has no record, and the second case needs no appointment |
 | Let a member that continues its record confirm the metadata | Not built. The original of a clone continues its record too (`originalOfACloneDoesNotConfirmTheGroup`) |
 | Grant each join in a new term, and restrict only appointments | Not built. It ends a working term, and in the next epoch a joined process would prove nothing |
-| Withhold joins until two joined processes, or all three members, have reported | Chosen. The join is the one step that both cases pass |
+| Withhold joins until two joined processes, or all three members, have reported | Chosen at first. The join is the one step that both cases pass |
 
 ## Cost
 
@@ -24,19 +24,35 @@ does that, unless the records are on a second volume. Every disk then has the st
 The third member may be blank. Requiring three listed disks would also detect one old and one empty disk beside old metadata, but would need an operator after every
 power loss during a rebuild. That case is left to the routers' reports, and belongs to the limit for two old disks.
 
-## What remains
+## A superseded process that still runs
 
-A superseded process that has kept running, cut off from the coordinators, still counts as joined. If its successor and the primary have committed without the third member,
-and both fail as the coordinators return to old disks, the two remaining processes confirm the old member list. Their reports equal those after the loss of a
-primary together with a reboot of the coordinators, which must fail over. That takes two running processes for one member. `supersededProcessThatStillRunsDoesNotConfirmTheGroup` is expected to fail.
+The first rule accepted any two joined processes. A superseded process that has kept running, cut off from the coordinators, is joined too. If its successor and the primary
+had committed without the third member, and both failed as the coordinators returned to old disks, the two remaining processes confirmed the old member list, and one was appointed.
 
-An independent review refuted that argument, so the case is a known issue:
+Their reports equal those after the loss of a primary together with a reboot of the coordinators. We first called that undecidable, but no promise requires that failover.
+One of two harmless runs must wait: that one, or the one in which a member returns without its record while another is down.
 
-- No promise requires that failover. Waiting would cost only time.
-- A successor without a continuity record could count in commits only after the third member has stored its incarnation. The losing run could then
-  not commit, and writes would wait only while two members are faulty. This is the next design to try.
-- Coordinators whose records show the rollback could require all three members.
+| Option | Result |
+|---|---|
+| A successor without a continuity record joins only after both other members have stored its incarnation | Not built. A reboot beside a dead member would stop the group, which is what the commit set exists to avoid |
+| The same, unless one of the two positions is excluded in the other's log; such a pair then confirms nothing | Not built. It needs the committed exclusion in each heartbeat. A follower that reaches no coordinator can also log the readmission of a successor without storing its list, so the primary would have to send lists too. Both followers' failure with one's return would need an operator |
+| Coordinators whose records show a rollback require all three members | Not built. A restored or rebooted host has no record, so the loss would remain |
+| Always require all three members | Not built. With a dead follower, each epoch would block all joins |
+| Two members confirm only if one is the serving primary, and nobody is appointed before the confirmation | Chosen. It changes no message and no record. A prototype passed 749 existing tests of the simulator unchanged |
+
+The argument: let A be the serving primary of term T, and B a joined process of no later term. A successor of B commits in T only if A has stored it, and A's list then
+dismisses B. A later term needs two replies, so one is from a successor of A or B, which has no continuity record because its predecessor runs. That suffices only
+beside a third log that excludes B. No log does once A has committed a log end without that exclusion.
+
+The prototype compared only the exclusion at the end of A's log. A superseded primary can append a readmission that never commits, so the rule also waits for
+the commit. Each of the three conditions has a test that fails without it.
+
+The rule that the granted term of an unverified log voids the stored appointment is gone: the primary's log has that term or a later one.
+
+**Cost.** A group whose primary is down as an epoch begins waits for that primary or for `group resume`. With the embedded ZooKeeper at format level 4, that takes two
+coordinators without their records. With an external one, the loss of one zone suffices if it has the primary, the elected coordinator, and the ensemble's leader or the server
+of the next candidate. No sound evidence for that case is known ([metadata epoch](metadata-epoch.md#an-external-zookeeper)). Two cloned disks in one group remain a limit.
 
 ## Tests
 
-`GroupConfirmationTest`, `OldMetadataWitnessTest`, and four mutants in `metadata_epoch.toml`.
+`GroupConfirmationTest`, `OldMetadataWitnessTest`, and eight mutants in `metadata_epoch.toml`.

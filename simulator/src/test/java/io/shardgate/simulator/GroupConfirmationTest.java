@@ -13,7 +13,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,7 +70,6 @@ class GroupConfirmationTest {
     }
 
     @Test
-    @ExpectedFailure("DurableLog")
     void supersededProcessThatStillRunsDoesNotConfirmTheGroup() {
         Map<String, byte[]> oldMetadata = copyMetadata();
         List<Fault> partitions = List.of(isolateHost(syncFollower), isolateHost(asyncFollower));
@@ -85,6 +83,73 @@ class GroupConfirmationTest {
         partitions.forEach(Fault::endFault);
 
         assertGroupIsStopped();
+        clone.startProcess();
+        assertWriteIsKept(List.of(primary, syncFollower, clone));
+    }
+
+    /** The superseded primary either still excludes the other member, or has appended a readmission that cannot commit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void supersededPrimaryDoesNotConfirmTheGroupWithItsExcludedFollower(boolean isReadmissionAppended) {
+        Fault followerPartition = isolateHost(asyncFollower);
+        waitForExclusion();
+        Map<String, byte[]> oldMetadata = copyMetadata();
+        Fault pairPartition = isolateHosts(primary, asyncFollower);
+        Fault linkFault = scenario.network.dropMessages(hasSender(asyncFollower).and(hasReceiver(primary)));
+        followerPartition.endFault();
+        StorageHost clone = scenario.startDuplicate(primary, primary.getImage().createCopy(), false);
+        scenario.submitDeposit();
+
+        stopCoordinatorsAndRouters();
+        List.of(syncFollower, clone).forEach(Host::killProcess);
+        if (isReadmissionAppended) {
+            linkFault.endFault();
+            scenario.runUntil(() -> primary.getStatus().excludedPosition() == Membership.NO_POSITION);
+        }
+        startCoordinators(oldMetadata);
+        pairPartition.endFault();
+        scenario.runForMillis(10_000);
+        linkFault.endFault();
+
+        assertOperatorIsRequired(syncFollower);
+        clone.startProcess();
+        assertWriteIsKept(List.of(clone, syncFollower, asyncFollower));
+    }
+
+    @Test
+    void deposedPrimaryDoesNotConfirmTheGroupWithASupersededFollowerOfTheNextTerm() {
+        Map<String, byte[]> oldMetadata = copyMetadata();
+        Fault primaryPartition = isolateHost(primary);
+        scenario.runUntil(() -> syncFollower.getStatus().isServing());
+        Fault followerPartition = isolateHost(asyncFollower);
+        StorageHost clone =
+                scenario.startDuplicate(asyncFollower, asyncFollower.getImage().createCopy(), false);
+        scenario.submitDeposit();
+
+        stopCoordinatorsAndRouters();
+        List.of(syncFollower, clone).forEach(Host::killProcess);
+        startCoordinators(oldMetadata);
+        List.of(primaryPartition, followerPartition).forEach(Fault::endFault);
+
+        assertOperatorIsRequired(syncFollower);
+        clone.startProcess();
+        assertWriteIsKept(List.of(primary, syncFollower, clone));
+    }
+
+    /** The followers' reports equal those of {@link #supersededProcessThatStillRunsDoesNotConfirmTheGroup}. */
+    @Test
+    void operatorResumesAGroupThatLosesItsPrimaryAsAnEpochBegins() {
+        scenario.submitDeposit();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        primary.killProcess();
+        startCoordinators(copyMetadata());
+        assertOperatorIsRequired(primary);
+
+        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
+
+        scenario.submitDeposit();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+        scenario.checkRecovery();
     }
 
     /** The old disk joins in one epoch, and confirms the next one, whose metadata has allocated the last term without appointing it. */
@@ -173,12 +238,24 @@ class GroupConfirmationTest {
 
     private void excludeAsyncFollower() {
         asyncFollower.killProcess();
+        waitForExclusion();
+    }
+
+    private void waitForExclusion() {
         scenario.runUntil(() -> syncFollower.getStatus().excludedPosition() != Membership.NO_POSITION);
         scenario.runForMillis(200);
     }
 
     private Fault isolateHost(Host host) {
         return scenario.network.dropMessages(hasSender(host).or(hasReceiver(host)));
+    }
+
+    /** The two hosts still reach each other. */
+    private Fault isolateHosts(Host first, Host second) {
+        var isSentByPair = hasSender(first).or(hasSender(second));
+        var isSentToPair = hasReceiver(first).or(hasReceiver(second));
+        return scenario.network.dropMessages(
+                isSentByPair.or(isSentToPair).and(isSentByPair.and(isSentToPair).negate()));
     }
 
     private static void restartWithoutRecord(StorageHost host, DiskImage image) {
@@ -206,9 +283,19 @@ class GroupConfirmationTest {
         assertThat(scenario.cluster.findPrimary(0)).isNull();
     }
 
+    private void assertOperatorIsRequired(StorageHost missingMember) {
+        scenario.runForMillis(20_000);
+        assertThat(scenario.fetchGroup(0).problem())
+                .contains("start " + missingMember.getNodeId(), "group resume --group 0");
+    }
+
     private void assertWriteIsKept() {
+        assertWriteIsKept(List.of(primary, syncFollower, asyncFollower));
+    }
+
+    private void assertWriteIsKept(List<StorageHost> members) {
         List.of(primary, syncFollower).forEach(Host::startProcess);
-        scenario.runUntil(() -> primary.isVerified() && syncFollower.isVerified() && asyncFollower.isVerified());
+        scenario.runUntil(() -> members.stream().allMatch(StorageHost::isVerified));
         scenario.cluster.getRouters().forEach(Host::startProcess);
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }

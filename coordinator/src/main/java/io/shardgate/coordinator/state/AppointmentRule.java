@@ -25,7 +25,12 @@ public final class AppointmentRule {
                 .map(reply ->
                         Vote.createVote(reply, group.getNode(reply.nodeId()).getHeartbeat(), group))
                 .toList();
-        return filterEligible(votes, group).stream().map(Vote::reply).toList();
+        return filterAppointable(votes, group).stream().map(Vote::reply).toList();
+    }
+
+    /** Until the group is confirmed, a listed incarnation may have a successor that the metadata has lost. */
+    private static List<Vote> filterAppointable(List<Vote> votes, Group group) {
+        return group.confirmation.isPending() && !group.isRecovering() ? List.of() : filterEligible(votes, group);
     }
 
     private static List<Vote> filterEligible(List<Vote> votes, Group group) {
@@ -69,11 +74,11 @@ public final class AppointmentRule {
 
     /** Returns whether the running members would suffice if they were fenced now. */
     public static boolean canAppoint(Group group) {
-        return !filterEligible(predictVotes(group), group).isEmpty();
+        return !filterAppointable(predictVotes(group), group).isEmpty();
     }
 
     public static boolean canAppointOtherThan(Group group, String nodeId) {
-        return filterEligible(predictVotes(group), group).stream()
+        return filterAppointable(predictVotes(group), group).stream()
                 .anyMatch(vote -> !vote.reply().nodeId().equals(nodeId));
     }
 

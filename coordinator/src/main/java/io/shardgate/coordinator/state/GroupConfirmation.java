@@ -8,20 +8,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * No process joins a group until its members have confirmed the stored term and member list in the current metadata epoch, at whose start
- * the metadata may be old. A joined process therefore knows every term in which its position has taken part, even if its disk is old. Two
- * positions store each appointed term, so any two joined processes know the last one. See journal/group-confirmation.md.
+ * No process joins a group or is appointed until the members have confirmed the stored term and member list in the current metadata epoch, at
+ * whose start the metadata may be old. A joined process therefore knows every term in which its position had taken part before it, even if its
+ * disk is old. It does not know a successor that the lost metadata has listed, so two followers confirm nothing. See journal/group-confirmation.md.
  */
 public final class GroupConfirmation {
     private final Group group;
     private final long metadataEpoch;
+
+    /** The first log end that the primary of its term has reported in this epoch without excluding the other running member. */
+    private LogPosition primaryLogEnd = new LogPosition(0, 0);
 
     GroupConfirmation(Group group, long metadataEpoch) {
         this.group = group;
         this.metadataEpoch = metadataEpoch;
     }
 
-    /** Returns whether joins must wait. A group without a term has nothing to confirm. */
+    /** Returns whether joins and appointments must wait. A group without a term has nothing to confirm. */
     public boolean isPending() {
         return findConfirmedLogEnd() == null && group.getAllocatedTerm() > 0;
     }
@@ -32,18 +35,32 @@ public final class GroupConfirmation {
             return;
         }
         List<Heartbeat> reports = listReportsOfListedDisks();
-        List<Heartbeat> joinedReports = reports.stream().filter(this::isJoined).toList();
         if (group.isRecovering()) {
             storeConfirmation(new LogPosition(group.getAllocatedTerm(), 0));
         } else if (reports.size() >= 2 && group.listNodes(Node::isRunning).size() == 3) {
             // Both positions of the last term have reported, so one old disk cannot conceal it.
             confirmReports(reports);
-        } else if (joinedReports.size() == 2) {
-            // An unverified log may have lost its entries of the term that its process was granted.
-            joinedReports.stream()
-                    .filter(report -> !CompleteLogs.isLogVerified(report))
-                    .forEach(report -> clearAppointmentBefore(report.term()));
-            confirmReports(joinedReports);
+        } else if (reports.size() == 2 && reports.stream().allMatch(this::isJoined)) {
+            evaluatePair(reports.get(0), reports.get(1));
+            evaluatePair(reports.get(1), reports.get(0));
+        }
+    }
+
+    /**
+     * A later term without either process needs a third log that excludes {@code follower}. No log does once the primary has committed a log
+     * end without that exclusion, and a successor of {@code follower} commits in this term only if the primary has stored it.
+     */
+    private void evaluatePair(Heartbeat primary, Heartbeat follower) {
+        if (!primary.isServing()
+                || follower.term() > primary.term()
+                || primary.excludedPosition() == group.getMembership().findPosition(follower.nodeId())) {
+            return;
+        }
+        if (primaryLogEnd.term() != primary.term()) {
+            primaryLogEnd = new LogPosition(primary.term(), primary.lastIndex());
+        }
+        if (primary.commitIndex() >= primaryLogEnd.index()) {
+            confirmReports(List.of(primary, follower));
         }
     }
 
