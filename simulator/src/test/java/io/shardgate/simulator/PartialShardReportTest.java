@@ -28,4 +28,20 @@ class PartialShardReportTest {
         scenario.runForMillis(5_000);
         assertThat(reports).isEmpty();
     }
+
+    @Test
+    void splitShardIsNotReportedAgainByItsOwnerOrByAFormerOne() {
+        Scenario scenario = new Scenario(2, 2);
+        scenario.completeMove(0, 1);
+        scenario.completeSplit(0);
+        scenario.getElectedCoordinator().killProcess();
+        scenario.runForMillis(10_000);
+
+        List<Envelope> reports = scenario.recordMessages(envelope -> envelope.message() instanceof Heartbeat heartbeat
+                && heartbeat.shards() != null
+                && heartbeat.shards().stream().anyMatch(report -> report.route().shardId() == 0));
+        scenario.runForMillis(5_000);
+
+        assertThat(reports).isEmpty();
+    }
 }

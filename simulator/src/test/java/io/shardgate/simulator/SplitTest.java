@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.runtime.Host;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
@@ -198,6 +199,21 @@ class SplitTest extends SplitFixture {
         assertThat(fetchShardIds()).isEqualTo(shardIds).hasSize(3);
         assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
         scenario.checkRecovery();
+    }
+
+    @Test
+    void emptyCoordinatorsLearnASplitWhoseGroupWasRemoved() {
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.completeSplit(0);
+        scenario.completeMove(LOWER_ID, 1);
+        scenario.completeMove(UPPER_ID, 1);
+        scenario.cluster.runCommand(new AdminCommand.RemoveGroup(0), AdminResult.Done.class);
+        scenario.cluster.getGroupHosts(0).forEach(Host::killProcess);
+
+        rebuildCoordinators();
+
+        assertThat(fetchShardIds()).containsExactly(LOWER_ID, UPPER_ID);
+        assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
     }
 
     @Test

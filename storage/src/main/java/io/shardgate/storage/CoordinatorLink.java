@@ -73,6 +73,10 @@ final class CoordinatorLink {
         sendTask.deferRun();
     }
 
+    void addShardReportsToNextHeartbeat() {
+        needsShardReports = true;
+    }
+
     /** The short delay keeps the reports off the path of a freeze, whose messages leave at the end of the event batch. */
     void reportShardChange() {
         reportTask.scheduleRun(REPORT_DELAY_NANOS);

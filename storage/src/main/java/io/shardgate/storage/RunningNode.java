@@ -83,6 +83,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final CheckpointExports exports;
     private final CheckpointImports imports;
     private final CoordinatorLink coordinator;
+    private final HeartbeatSchedule heartbeats;
     private final RepairService repairs;
     private final Scrubber scrubber;
     private final TimingReporter timings;
@@ -116,6 +117,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.coordinator = new CoordinatorLink(context, this::createHeartbeat);
         this.repairs =
                 new RepairService(context, data, () -> coordinator.requestHeartbeat(false), coordinator::sendMessage);
+        this.heartbeats = new HeartbeatSchedule(context);
         this.scrubber = new Scrubber(context, data, repairs);
         this.logRotation = new LogRotation(context, data);
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
@@ -230,6 +232,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         switch (message) {
             case HeartbeatAck ack -> {
                 isLagging = ack.isLagging();
+                heartbeats.setIntervalMillis(ack.heartbeatIntervalMillis());
                 reporter.setShardBase(ack.shardBase());
                 if (ack.contestedShardIds() != null) {
                     data.member().setContestedShardIds(ack.contestedShardIds());
@@ -337,6 +340,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     @Override
     public void handleTick() {
+        boolean isReportDue = heartbeats.pollReport(isReady() && !isShuttingDown ? roles.getRole() : null);
+        if (isReportDue) {
+            coordinator.requestHeartbeat(false);
+        }
         context.space().updateLevel(data.replicas().getTailBytes());
         Role role = roles.getRole();
         if (role != null) {
@@ -374,8 +381,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         unusedStores.handleTick();
         pools.createProposedStores();
         duplicateStateFilesIfDue();
-        timings.handleTick();
-        coordinator.requestHeartbeat(false);
+        timings.handleTick(isReportDue);
         if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();
         }
@@ -410,7 +416,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         if (step % 2 == 0) {
             reporter.reportReadLoad();
         }
-        coordinator.requestHeartbeat(step == 0 || (step % 2 == 0 && moves != null && moves.hasOutgoingMoves()));
+        if (step == 0 || (step % 2 == 0 && moves != null && moves.hasOutgoingMoves())) {
+            coordinator.addShardReportsToNextHeartbeat();
+        }
     }
 
     @Override

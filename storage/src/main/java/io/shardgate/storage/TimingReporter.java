@@ -95,7 +95,7 @@ final class TimingReporter {
         pingersByMember.values().forEach(pinger -> pinger.handleReply(sender, reply));
     }
 
-    void handleTick() {
+    void handleTick(boolean isReportDue) {
         long nowNanos = context.getNanoTime();
         if (!data.replicas().isTailAbove(1)) {
             lastTailSpaceNanos = nowNanos;
@@ -106,6 +106,8 @@ final class TimingReporter {
         }
         if (activeUntilNanos - nowNanos <= 0 || !data.member().hasJoined()) {
             pingersByMember.clear();
+            return;
+        } else if (!isReportDue) {
             return;
         }
         long laneWaitMicros =

@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import java.util.function.Supplier;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.local.LocalNode;
 import io.shardgate.cli.process.Role;
@@ -57,6 +58,10 @@ public final class AdminOptions {
 
     void printSummary(String summary) {
         output.printSummary(summary);
+    }
+
+    void printResult(Supplier<JsonNode> jsonFactory, Supplier<String> textFactory) {
+        output.printResult(jsonFactory, textFactory);
     }
 
     void printResult(JsonNode json, String text) {

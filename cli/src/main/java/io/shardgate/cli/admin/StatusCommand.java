@@ -16,6 +16,6 @@ public final class StatusCommand implements Runnable {
     public void run() {
         ClusterStatus status = admin.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
                 .status();
-        admin.printResult(StatusJson.toJson(status), StatusReport.formatStatus(status));
+        admin.printResult(() -> StatusJson.toJson(status), () -> StatusReport.formatStatus(status));
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.cli.text;
 
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -15,7 +16,12 @@ public final class Output {
     }
 
     public void printResult(JsonNode json, Object text) {
-        System.out.println(isJson ? json.toPrettyString() : text);
+        printResult(() -> json, text::toString);
+    }
+
+    /** Builds only the chosen form of a large result. */
+    public void printResult(Supplier<JsonNode> jsonFactory, Supplier<String> textFactory) {
+        System.out.println(isJson ? jsonFactory.get().toPrettyString() : textFactory.get());
     }
 
     public void printSummary(String summary) {

@@ -3,7 +3,6 @@ package io.shardgate.cli.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Text in aligned columns. A null cell is shown as a dash. */
@@ -16,13 +15,21 @@ public final class Table {
 
     /** Replaces control characters, so that text from a user or a peer cannot move the cursor or add a line. */
     public static String escapeControlCharacters(String text) {
-        return text.replaceAll("\\p{Cc}", "?");
+        char[] characters = text.toCharArray();
+        for (int index = 0; index < characters.length; index++) {
+            if (Character.isISOControl(characters[index])) {
+                characters[index] = '?';
+            }
+        }
+        return new String(characters);
     }
 
     public Table addRow(@Nullable Object... cells) {
-        rows.add(Stream.of(cells)
-                .map(cell -> cell == null ? "-" : escapeControlCharacters(cell.toString()))
-                .toList());
+        List<String> row = new ArrayList<>(cells.length);
+        for (Object cell : cells) {
+            row.add(cell == null ? "-" : escapeControlCharacters(cell.toString()));
+        }
+        rows.add(row);
         return this;
     }
 

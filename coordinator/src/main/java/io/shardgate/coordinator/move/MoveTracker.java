@@ -214,12 +214,18 @@ public final class MoveTracker {
     }
 
     private void handleReport(Group group, long term, ShardReport report) {
-        Shard shard = state.findShard(report.route().shardId());
-        if (shard == null || conflicts.isContested(shard.id)) {
+        int shardId = report.route().shardId();
+        if (conflicts.isContested(shardId)) {
             return;
         }
-        if (report.isServed() || !state.hasOtherKnownOwner(shard, group)) {
+        Shard shard = state.findShard(shardId);
+        // A served child proves the splits of its ancestors, whose groups may no longer exist.
+        if (report.isServed() || (shard != null && !state.hasOtherKnownOwner(shard, group))) {
             state.learnShardRoute(report.route());
+        }
+        shard = shard == null ? state.findShard(shardId) : shard;
+        if (shard == null) {
+            return;
         }
         if (report.isServed() && report.route().equals(shard.getRoute())) {
             shard.setActivatedGeneration(shard.getRoute().generation());

@@ -65,7 +65,8 @@ final class ShardReportBases {
 
     /** Returns whether {@code report} has a former shard or an ended move that may yet change the shard map or end a move. */
     private boolean needsRepetition(Group group, ShardReport report) {
-        Shard shard = state.findShard(report.route().shardId());
+        int shardId = report.route().shardId();
+        Shard shard = state.isSplit(shardId) ? state.getShard(shardId) : state.findShard(shardId);
         MoveProgress progress = report.move();
         if (progress != null && !Move.isFinal(progress.phase())) {
             return false;

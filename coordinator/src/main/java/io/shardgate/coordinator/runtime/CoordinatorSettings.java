@@ -11,6 +11,7 @@ import io.shardgate.core.topology.MovePlan;
  * @param copyBytesPerSecond checkpoint copy limit of a move that names none, as in {@link MovePlan}
  * @param maxMovesPerGroup limit of concurrent moves into or out of a group, for drains and the balancer
  * @param moveHistorySize the number of ended moves that are kept
+ * @param maxHeartbeatsPerSecond above this rate of the whole fleet, busy nodes are asked for fewer heartbeats
  */
 public record CoordinatorSettings(
         String nodeId,
@@ -20,12 +21,13 @@ public record CoordinatorSettings(
         long copyBytesPerSecond,
         int maxMovesPerGroup,
         int moveHistorySize,
+        int maxHeartbeatsPerSecond,
         PlacementSettings placement) {
     public static CoordinatorSettings createDefault(String nodeId) {
         return createDefault(nodeId, PlacementSettings.DEFAULT);
     }
 
     public static CoordinatorSettings createDefault(String nodeId, PlacementSettings placement) {
-        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, MovePlan.ADAPTIVE_COPY_RATE, 2, 512, placement);
+        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, MovePlan.ADAPTIVE_COPY_RATE, 2, 512, 4_000, placement);
     }
 }

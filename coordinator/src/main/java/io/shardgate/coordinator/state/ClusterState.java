@@ -217,6 +217,10 @@ public final class ClusterState {
         if (shardId < 0 || shardId >= ShardIds.ID_LIMIT || ShardIds.getRootId(shardId) >= rootCount) {
             return List.of();
         }
+        Shard unsplit = findShard(shardId);
+        if (unsplit != null) {
+            return List.of(unsplit);
+        }
         return ShardIds.streamPath(shardId)
                 .filter(id -> shards.containsKey(id) || isSplit(id))
                 .limit(1)

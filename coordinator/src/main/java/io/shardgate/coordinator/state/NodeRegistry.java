@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistry.class);
     private static final long ACKNOWLEDGEMENT_INTERVAL_MILLIS = 400;
+    private static final long TICK_MILLIS = 100;
     private static final long REFUSAL_INTERVAL_MILLIS = 2_000;
     /** How long a connected process must be silent before one at another address takes its node ID. */
     private static final long TAKEOVER_TIMEOUT_MILLIS = 3_000;
@@ -91,8 +92,14 @@ public final class NodeRegistry {
                 || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
             node.acknowledgedAtMillis = context.getMillis();
             node.sendMessage(new HeartbeatAck(
-                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds, shardBase));
+                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds, shardBase, computeHeartbeatIntervalMillis()));
         }
+    }
+
+    /** Counts the stored groups, because few nodes have reported just after an election. */
+    private long computeHeartbeatIntervalMillis() {
+        long intervalMillis = 3_000L * state.getGroups().size() / context.settings.maxHeartbeatsPerSecond();
+        return intervalMillis > TICK_MILLIS ? intervalMillis : 0;
     }
 
     /** Records why the node may not act as a member, and tells it. An empty {@code reason} admits the node. */

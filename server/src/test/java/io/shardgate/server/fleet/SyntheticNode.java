@@ -53,6 +53,8 @@ final class SyntheticNode implements StateMachine {
     private long lastTerm;
     private long lastIndex;
     private long tickCount;
+    private int ticksPerReport = 1;
+    private boolean areShardReportsDue;
 
     SyntheticNode(NettyEnvironment environment, SharedGroup group, List<String> coordinatorAddresses) {
         this.environment = environment;
@@ -75,7 +77,12 @@ final class SyntheticNode implements StateMachine {
     public void handleMessage(Peer sender, Message message) {
         elected = sender;
         switch (message) {
-            case HeartbeatAck ack when ack.needsShardReports() -> sendHeartbeat(true);
+            case HeartbeatAck ack -> {
+                ticksPerReport = Math.clamp(Math.ceilDiv(ack.heartbeatIntervalMillis(), TICK_MILLIS), 1, 3);
+                if (ack.needsShardReports()) {
+                    sendHeartbeat(true);
+                }
+            }
             case JoinOffer offer -> joinListVersion = offer.listVersion();
             case JoinGrant received
             when grant == null -> {
@@ -125,6 +132,12 @@ final class SyntheticNode implements StateMachine {
 
     private void runTick() {
         environment.scheduleTask(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::runTick);
+        areShardReportsDue |= tickCount % 10 == 0;
+        boolean isProgressing = lastTerm == term && group.primary != null && !group.primary.environment.isStopped();
+        // As in HeartbeatSchedule.
+        if (tickCount++ % ticksPerReport != 0 && isProgressing) {
+            return;
+        }
         if (elected != null && lastTerm > 0) {
             elected.sendMessage(new TimingReport(
                     500,
@@ -136,7 +149,8 @@ final class SyntheticNode implements StateMachine {
                             .map(member -> new MemberLatency(member.nodeId(), 200))
                             .toList()));
         }
-        sendHeartbeat(tickCount++ % 10 == 0);
+        sendHeartbeat(areShardReportsDue);
+        areShardReportsDue = false;
     }
 
     private void sendHeartbeat(boolean includesShards) {

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 public final class CoordinatorHost extends Host {
     private final MetadataEnsemble ensemble;
     private final SimulatedArchive archive;
-    private final CoordinatorSettings settings;
+    private CoordinatorSettings settings;
     private final Supplier<RecordLifetime> recordLifetime;
 
     CoordinatorHost(
@@ -39,7 +39,22 @@ public final class CoordinatorHost extends Host {
                 defaults.copyBytesPerSecond(),
                 defaults.maxMovesPerGroup(),
                 defaults.moveHistorySize(),
+                defaults.maxHeartbeatsPerSecond(),
                 placement);
+    }
+
+    /** Applies to the processes that start later. */
+    public void setMaxHeartbeatsPerSecond(int maxHeartbeatsPerSecond) {
+        settings = new CoordinatorSettings(
+                settings.nodeId(),
+                settings.primarySilenceMillis(),
+                settings.commitStallMillis(),
+                settings.maxFreezeNanos(),
+                settings.copyBytesPerSecond(),
+                settings.maxMovesPerGroup(),
+                settings.moveHistorySize(),
+                maxHeartbeatsPerSecond,
+                settings.placement());
     }
 
     @Override

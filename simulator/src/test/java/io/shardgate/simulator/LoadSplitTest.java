@@ -1,0 +1,75 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand.SetBalancer;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.protocol.Slots;
+import io.shardgate.simulator.cluster.RouterConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The balancer alone divides the load of one hot shard. Each group starts with a shard, and all are small, so nothing is split for its size. */
+class LoadSplitTest {
+    private static final int OPERATIONS_PER_SECOND = 400;
+
+    private Scenario scenario;
+    private List<String> hotKeys;
+    private int operationCount;
+    private boolean isLoadStopped;
+
+    @ParameterizedTest
+    @CsvSource({"2, 2", "3, 6", "5, 5"})
+    void hotShardIsSplitAndSpreadOverAllGroups(int groupCount, int shardCount) {
+        startLoad(groupCount, shardCount, 1_000);
+
+        scenario.runForMillis(150_000);
+        ClusterStatus balanced = scenario.cluster.fetchStatus();
+        scenario.runForMillis(60_000);
+        ClusterStatus later = scenario.cluster.fetchStatus();
+
+        assertThat(later.balancer().imbalance()).isLessThan(1.15);
+        assertThat(later.shards()).hasSameSizeAs(balanced.shards()).hasSizeBetween(shardCount + 1, 5 * groupCount);
+        assertThat(later.moves()).hasSameSizeAs(balanced.moves());
+        isLoadStopped = true;
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void shardWithOneHotKeyIsSplitOnlyThreeTimes() {
+        startLoad(2, 2, 1);
+
+        scenario.runForMillis(200_000);
+
+        assertThat(scenario.cluster.fetchStatus().shards()).hasSize(2 + 3);
+    }
+
+    private void startLoad(int groupCount, int shardCount, int hotKeyCount) {
+        scenario = new Scenario(groupCount, shardCount);
+        hotKeys = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "key:" + index)
+                .filter(key -> Slots.getShardId(Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8)), shardCount) == 0)
+                .limit(hotKeyCount)
+                .toList();
+        scenario.cluster.runCommand(new SetBalancer(true), AdminResult.Balancer.class);
+        sendOperations(new RouterConnection(scenario.router));
+    }
+
+    /** Every tenth operation is a write. */
+    private void sendOperations(RouterConnection connection) {
+        if (isLoadStopped) {
+            return;
+        }
+        String key = hotKeys.get(scenario.context.random().nextInt(hotKeys.size()));
+        connection.sendCommand(
+                operationCount++ % 10 == 0 ? List.of("SET", key, "value") : List.of("GET", key),
+                reply -> assertThat(reply.isError()).isFalse());
+        scenario.context.scheduler().scheduleAction(SECOND / OPERATIONS_PER_SECOND, () -> sendOperations(connection));
+    }
+}
