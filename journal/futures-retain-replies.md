@@ -14,7 +14,7 @@ One run each offered 3.5 times the capacity for 10 s, with players of 300 KB and
 | G1 | `Callback` | 2,157 | 93, 91, 97, 94, 100 | 0 | 41 |
 
 **Why it stays.** The client cannot tell whether the application still has the future, so it cannot clear the result. Serving only new logins would avoid the
-retention, but would fail batches that finish today. docs/guide/client.md recommends a `Callback`.
+retention, but would fail batches that finish today. docs/guide/clients.md recommends a `Callback`.
 
 **A proposed proof that no client with this interface can fix it**, which nobody has tried to refute yet. One application keeps its future and calls `join`
 later, and another drops it. Their calls are identical, and only a collection of the old generation tells a dropped promoted future from a kept one. So both

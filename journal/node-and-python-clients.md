@@ -19,7 +19,7 @@ would show that, so the vectors use 3 and 5 shards, and the first and last slot 
 
 ## Throughput
 
-The workload is in `docs/guide/node-and-python.md`. The host's load average was above 120 on 32 cores. Commands/s, in the order of the runs:
+The workload is [below](#speed-of-the-first-version). The host's load average was above 120 on 32 cores. Commands/s, in the order of the runs:
 
 | Client | Just after the cluster's start | A minute later; the first is the client's warm-up |
 |---|---|---|
@@ -40,3 +40,17 @@ One session read from the healthy group in a closed loop for 3 s, while 20 wrote
 | asyncio | 0.13 and 1.3 ms | 0.15 and 1.4 ms |
 
 A paused router delayed Node's calls by at most 2.1 s, the router timeout, and failed none.
+
+## Speed of the first version
+
+Each player repeats one `HSET` and four checked `HGET`s. These are the ranges of three alternating runs of 2 s. The client and a cluster of two groups shared
+four cores of an overloaded virtual machine, so the rates are rough.
+
+| Client | Players | Commands/s | Client CPU, µs each | Compared with | Commands/s | Client CPU, µs each |
+|---|---|---|---|---|---|---|
+| Node | 256 | 15,000 to 45,900 | 15 to 17 | ioredis 6.2, automatic pipelining | 25,900 to 35,000 | 12 to 14 |
+| asyncio | 64 | 16,300 to 18,700 | 19 to 25 | redis-py 7.4, asyncio | 5,800 to 7,800 | 80 to 86 |
+| Blocking | 16 | 3,300 to 5,300 | 109 to 156 | redis-py 7.4 | 2,600 to 3,600 | 151 to 213 |
+| Blocking | 1 | 685 to 725 | 262 to 304 | redis-py 7.4 | 741 to 860 | 146 to 167 |
+
+Run `node bench/throughput.js HOST:PORT` in `clients/node` after a build, or `python3 -m bench.throughput HOST:PORT` in `clients/python`.

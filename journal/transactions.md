@@ -1,7 +1,7 @@
 # Transactions on several slots
 
 **Problem.** Giving an item to a player of another shard took a 159-line escrow. An earlier two-phase commit, which is not in the history, needed 2.4 to 2.7 times a
-purchase's latency and ten times its CPU. The targets are 2.5 and 6. [The manual](../docs/guide/transactions.md#protocol) has the protocol.
+purchase's latency and ten times its CPU. The targets are 2.5 and 6. [The manual](../docs/internals/transactions.md) has the protocol.
 
 ## Choices
 

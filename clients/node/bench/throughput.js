@@ -1,4 +1,4 @@
-// Compares the Node client with ioredis on one router; see docs/guide/node-and-python.md. Argument: host:port.
+// Compares the Node client with ioredis on one router; see journal/node-and-python-clients.md. Argument: host:port.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { commands, connectToCluster } from "@shardgate/client";

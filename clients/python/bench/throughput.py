@@ -1,4 +1,4 @@
-"""Compares the Python clients with redis-py on one router; see docs/guide/node-and-python.md. Argument: host:port."""
+"""Compares the Python clients with redis-py on one router; see journal/node-and-python-clients.md. Argument: host:port."""
 
 import asyncio
 import sys

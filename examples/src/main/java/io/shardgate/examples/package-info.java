@@ -1,2 +1,2 @@
-/** Patterns for game servers on the Java client. docs/guide/examples.md describes them. */
+/** Patterns for game servers on the Java client. docs/guide/data-modelling.md describes them. */
 package io.shardgate.examples;

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
-/** Runs the Maven commands of docs/guide/examples.md on JDK 17, in a copy of the checkout and in the archive's files. */
+/** Runs the Maven commands of docs/guide/clients.md on JDK 17, in a copy of the checkout and in the archive's files. */
 class ClientArtifactTest {
     private static final String COPY_SCRIPT =
             "tar -C \"$0\" --exclude=.git --exclude=target --exclude=dist -cf - . | tar -C \"$1\" -xf -";

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Builds and reads the internal commands of two-phase commit, which docs/guide/transactions.md describes. Each starts with a key of its slot
+ * Builds and reads the internal commands of two-phase commit, which docs/internals/transactions.md describes. Each starts with a key of its slot
  * and an attempt ID, so that it can be routed with any later shard map.
  */
 public final class CommitCommands {
