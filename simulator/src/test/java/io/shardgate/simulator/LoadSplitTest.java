@@ -54,7 +54,8 @@ class LoadSplitTest {
         scenario = new Scenario(groupCount, shardCount);
         hotKeys = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> "key:" + index)
-                .filter(key -> Slots.getShardId(Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8)), shardCount) == 0)
+                .filter(key ->
+                        Slots.getShardId(Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8)), shardCount) == 0)
                 .limit(hotKeyCount)
                 .toList();
         scenario.cluster.runCommand(new SetBalancer(true), AdminResult.Balancer.class);

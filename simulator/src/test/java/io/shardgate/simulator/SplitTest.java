@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.runtime.Host;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
@@ -19,6 +18,7 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.shardgate.cli.admin;
 
-import java.util.function.Supplier;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.local.LocalNode;
 import io.shardgate.cli.process.Role;
@@ -11,6 +10,7 @@ import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 

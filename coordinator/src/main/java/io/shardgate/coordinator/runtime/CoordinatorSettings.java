@@ -28,6 +28,7 @@ public record CoordinatorSettings(
     }
 
     public static CoordinatorSettings createDefault(String nodeId, PlacementSettings placement) {
-        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, MovePlan.ADAPTIVE_COPY_RATE, 2, 512, 4_000, placement);
+        return new CoordinatorSettings(
+                nodeId, 900, 2_500, 50_000_000, MovePlan.ADAPTIVE_COPY_RATE, 2, 512, 4_000, placement);
     }
 }

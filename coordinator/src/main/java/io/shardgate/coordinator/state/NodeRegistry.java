@@ -92,7 +92,12 @@ public final class NodeRegistry {
                 || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
             node.acknowledgedAtMillis = context.getMillis();
             node.sendMessage(new HeartbeatAck(
-                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds, shardBase, computeHeartbeatIntervalMillis()));
+                    needsShardReports,
+                    node.isLagging(),
+                    context.clock.getReading(),
+                    contestedShardIds,
+                    shardBase,
+                    computeHeartbeatIntervalMillis()));
         }
     }
 
