@@ -208,7 +208,7 @@ cluster used the same 8 cores. It and seed 304 passed when repeated alone on 116
 group's time minus the retention as the watermark. It only has to keep the refused ID from running later, so it now logs
 that ID's time plus 1 ms. The watermark then passes real time by at most one batch, a tenth of the retention, unless the
 senders' clocks were ahead too. That case remains: the records of those IDs are gone, so lowering the watermark would
-allow a second execution. docs/operations/operations.md has the remedy.
+allow a second execution. docs/operations/monitoring.md has the remedy.
 
 ### Memory
 

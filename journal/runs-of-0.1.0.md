@@ -1,6 +1,6 @@
 # Scenario and fleet runs of release 0.1.0
 
-These are the complete runs behind the summary in [docs/reference/scenarios.md](../docs/reference/scenarios.md). They describe release 0.1.0 (commit 9a8acca) and the
+These are the complete runs behind the summary in [docs/reference/bench.md](../docs/reference/bench.md#larger-experiments). They describe release 0.1.0 (commit 9a8acca) and the
 builds before it, which had another row layout, a fixed copy rate and no fair queues.
 
 ## Scenarios
@@ -328,3 +328,38 @@ machines with 12 GiB and `--memory 4GiB`. This is the largest shard that their 2
 | Slowest `ping` between the machines | 90 ms | 137 ms |
 
 These machines miss the bound without a move too. The second column includes the deletion of the source's files.
+
+## Runs between 0.1.0 and 0.2.0
+
+### Restarts
+
+| Restart of a whole group, until the first write | Time |
+|---|---|
+| Empty log | 4.1 to 4.2 s |
+| 559 to 608 MB of log, after SIGKILL | 5.3 to 6.7 s |
+| 603 to 620 MB of log, after SIGTERM | 4.4 to 4.7 s |
+
+These are three runs each of `cluster up --groups 1 --shards 8 --memory 8GiB`, on a 32-core VM with a load average of 16 to 33. They are of a build after 0.1.0 that still had its row layout.
+
+### The fleet on one machine
+
+`tools/fleet/local_fleet.py --dir D --lag-seconds 5` starts the fleet, runs 10,000 operations/s with constant moves and lagging followers for 60 s, and kills or pauses a primary
+every few seconds. In one run of commit a56bfad4 on 23 shared cores, it was ready after 40 s, and took 1.3 to 2.2 cores and 28 to 34 GiB while idle. Its 1.2 million
+operations had no violation and no error, and all 167 moves completed. Four kills stopped their groups' writes for 0.17 to 0.63 s, and a pause for 1.2 s.
+
+### The cost of more shards
+
+At 6,400 operations/s for each group:
+
+| Shards on 64 groups | 512 | 4,096 |
+|---|---|---|
+| CPU of a storage node, in cores | 0.37 | 0.44 |
+| p99 of reads; of writes | 2.2; 3.5 ms | 2.7; 4.1 ms |
+| Memory of a storage node | 960 MiB | 978 MiB |
+| Its file descriptors, before those of further table files | 148 | 469 |
+| Restart of the whole cluster | 10 s | 13 s |
+| Traffic of the elected coordinator | 356 KB/s | 435 KB/s |
+| Heap of a router's event loop | 0.3 MB | 0.6 MB |
+
+The first five rows are medians of three runs of `bench game --players 100000 --rate 12800` on one 8-core virtual machine, with two groups of 8
+or of 64 shards. The others are from `bin/simulate fleet --groups 64 --routers 200`.

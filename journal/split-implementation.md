@@ -1,6 +1,6 @@
 # Online splits: implementation decisions
 
-[docs/operations/splits.md](../docs/operations/splits.md) describes the result. These decisions differ from the first design.
+[docs/operations/moves.md](../docs/operations/moves.md#splits) describes the result. These decisions differ from the first design.
 
 | Decision | Reason |
 |---|---|

@@ -1,5 +1,5 @@
 # Example rules for one cluster, scraped as job "shardgate". Adjust the thresholds to your hardware and load.
-# docs/operations/operations.md explains each alert.
+# docs/operations/monitoring.md explains each alert.
 groups:
   - name: shardgate-availability
     rules:

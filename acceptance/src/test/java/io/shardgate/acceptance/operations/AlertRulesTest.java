@@ -31,7 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
 class AlertRulesTest {
     private static final Path EXAMPLE_DIRECTORY = CHECKOUT_DIRECTORY.resolve("packaging/prometheus");
     private static final Path RULES_FILE = EXAMPLE_DIRECTORY.resolve("alerts.yml");
-    private static final Path MANUAL_FILE = CHECKOUT_DIRECTORY.resolve("docs/operations/operations.md");
+    private static final Path MANUAL_FILE = CHECKOUT_DIRECTORY.resolve("docs/operations/monitoring.md");
     private static final Path RUNBOOKS_FILE = CHECKOUT_DIRECTORY.resolve("docs/operations/runbooks.md");
     private static final String SELECTOR_PATTERN = "shardgate_\\w+(?:\\{[^}]*})?";
 

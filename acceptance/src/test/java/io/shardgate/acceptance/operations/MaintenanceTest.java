@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Follows the procedures of docs/operations/operations.md under load. */
+/** Follows the procedures of docs/operations/maintenance.md under load. */
 class MaintenanceTest {
     private static final int GROUP_COUNT = 2;
     private static final int SHARD_COUNT = 8;
