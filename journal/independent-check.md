@@ -789,3 +789,17 @@ no old or empty one.
 
 A fifth batch, seeds 33,000,000 to 33,099,999 on 8bd2fcea, includes both deadlock fixes. Seed 33023073 failed `SurvivingWriteIsKept`, and
 had the cause of finding 3. [Unused stores](unused-stores.md) has the fix.
+
+## The results that the manual of 0.2.0 showed
+
+Unless a row names another, these results are from commit 48bf49c7 and earlier, mostly on cloud virtual machines, with 8 cores for each local cluster. [This section](#check-of-the-paged-row-layer)
+has the commit, each run's options, and what the runs do not cover.
+
+| Test | Amount | Result |
+|---|---|---|
+| Simulator | 100,800 new seeds | All passed |
+| Mutants | 328 | All are caught |
+| Independent check, one machine | 8 runs with every kind of fault, one of them an upgrade from 0.1.0: 1.6 million attempts, 790 moves, 11 forced recoveries | No write was lost or repeated, and no read was wrong. **Three runs failed** the rule that there is no error without a fault: each had 8 `TIMEOUT` or `TRYAGAIN` replies in its first 17 s. |
+| Independent check, six servers | 287,000 attempts, 63 moves, 4 partitions and 3 power losses on all servers | Passed |
+| Fuzz tests, on release 0.1.0 | 3,000,000 RESP inputs, 3,000,000 tokens, 1,000,000 frames, 5,000 damaged logs | None failed |
+| Soak, on commit cc23c3ce | 30 minutes at 1,000 operations/s on 4 shared cores: 1.8 million operations, 3,139 moves, 28 kills, 49 pauses | No violation and no client error; every figure is flat. The longest freeze was 491 ms. |
