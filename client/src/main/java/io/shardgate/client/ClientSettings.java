@@ -19,6 +19,7 @@ public final class ClientSettings {
     ChannelFactory<Channel> channelFactory = NioSocketChannel::new;
 
     private final List<InetSocketAddress> routers;
+    private @Nullable String user;
     private @Nullable String password;
     private @Nullable SSLContext sslContext;
     private int threadCount = 1;
@@ -33,6 +34,12 @@ public final class ClientSettings {
     public ClientSettings(List<String> routerAddresses) {
         checkPositive("number of routerAddresses", routerAddresses.size());
         routers = routerAddresses.stream().map(ClientSettings::parseAddress).toList();
+    }
+
+    /** Sets the user of the password; null means {@code default}. */
+    public ClientSettings setUser(@Nullable String user) {
+        this.user = user;
+        return this;
     }
 
     public ClientSettings setPassword(@Nullable String password) {
@@ -90,6 +97,10 @@ public final class ClientSettings {
     /** Returns unresolved addresses; each connection attempt resolves its host name again. */
     public List<InetSocketAddress> getRouters() {
         return routers;
+    }
+
+    public @Nullable String getUser() {
+        return user;
     }
 
     public @Nullable String getPassword() {

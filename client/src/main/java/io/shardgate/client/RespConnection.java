@@ -161,7 +161,10 @@ public abstract class RespConnection {
         public void channelActive(ChannelHandlerContext context) {
             String password = settings.getPassword();
             isAuthenticating = password != null;
-            if (password != null) {
+            String user = settings.getUser();
+            if (password != null && user != null) {
+                sendCommand("AUTH", user, password);
+            } else if (password != null) {
                 sendCommand("AUTH", password);
             } else {
                 handleOpen();

@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.router.dispatch.RouterSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.router.Router;
@@ -50,6 +51,7 @@ public final class RouterProcess extends ServerProcess {
 
     @Override
     void startComponents(HttpServer httpServer) {
+        RouterSettings routerSettings = loadRouterSettings();
         List<RouterLoop> loops = new ArrayList<>();
         SequenceFloors floors = new SequenceFloors();
         for (int index = 0; index < settings.eventLoopCount(); index++) {
@@ -59,7 +61,7 @@ public final class RouterProcess extends ServerProcess {
                     : createEnvironment(name, Service.STORAGE, "event_loop", name);
             environment.prioritizeThreads();
             Router router = environment.startStateMachine(
-                    () -> new Router(environment, settings.createRouterSettings(), floors));
+                    () -> new Router(environment, routerSettings, floors));
             loops.add(new RouterLoop(environment, router));
         }
         RespServerSettings serverSettings = RespServerSettings.createForMemory(
@@ -77,6 +79,15 @@ public final class RouterProcess extends ServerProcess {
                 .reduce(
                         CompletableFuture.completedFuture(true),
                         (left, right) -> left.thenCombine(right, Boolean::logicalAnd)));
+    }
+
+    private RouterSettings loadRouterSettings() {
+        if (settings.usersFile() == null) {
+            return settings.createRouterSettings();
+        }
+        UsersFile usersFile = new UsersFile(settings.usersFile(), settings.process().security());
+        addResource(usersFile.startPolling());
+        return settings.createRouterSettings().withUsers(usersFile.getUsers());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.shardgate.server;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
@@ -20,7 +22,7 @@ public record RouterProcessSettings(
         Duration orderedTimeout,
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed,
-        boolean arePrimaryReadsPreferred) {
+        boolean arePrimaryReadsPreferred, @Nullable Path usersFile) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
             Duration.ofMillis(RouterSettings.DEFAULT_REQUEST_TIMEOUT_MILLIS);
 
@@ -40,13 +42,18 @@ public record RouterProcessSettings(
                     "orderedTimeout=" + orderedTimeout.toNanos() + " ns must be 0 or at least 1 ms");
         }
         process.requireClusterSecretUnlessLoopback();
+        if (usersFile == null) {
         process.requireSecretUnlessLoopback(
                 process.security().clientPassword(), "client password", SecuritySettings.CLIENT_PASSWORD_VARIABLE);
+        } else {
+            // Reports an invalid file before a local cluster starts any process.
+            var _ = new UsersFile(usersFile, process.security());
+        }
     }
 
     public RouterProcessSettings(
             ProcessSettings process, int eventLoopCount, Duration requestTimeout, boolean isFaultInjectionEnabled) {
-        this(process, eventLoopCount, requestTimeout, Duration.ZERO, isFaultInjectionEnabled, false, false);
+        this(process, eventLoopCount, requestTimeout, Duration.ZERO, isFaultInjectionEnabled, false, false, null);
     }
 
     RouterSettings createRouterSettings() {

@@ -1,5 +1,6 @@
 package io.shardgate.cli.process;
 
+import java.nio.file.Path;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RouterProcessSettings;
 import java.time.Duration;
@@ -39,6 +40,10 @@ public final class RouterOptions {
                     "Send reads to a primary while it has spare capacity, to save CPU time. Followers serve the rest.")
     boolean arePrimaryReadsPreferred;
 
+    @Option(names = "--users-file", paramLabel = "FILE", description = "Lines of 'NAME read-only|read-write PASSWORD [PASSWORD]'. Reloaded when it changes.")
+    @Nullable
+    Path usersFile;
+
     public RouterProcessSettings createSettings(
             ProcessSettings process, ProcessResources resources, CommonServerOptions commonOptions) {
         return new RouterProcessSettings(
@@ -48,6 +53,6 @@ public final class RouterOptions {
                 orderedTimeout,
                 commonOptions.isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
-                arePrimaryReadsPreferred);
+                arePrimaryReadsPreferred, usersFile);
     }
 }

@@ -31,7 +31,7 @@ public final class ClientConnection {
 
     /** {@code clientId} is what {@code CLIENT ID} and {@code HELLO} report. */
     public ClientConnection(Router router, ClientChannel channel, long clientId) {
-        this(router, channel, new ClientState(router.getSettings().clientPassword(), clientId, channel.getHostHash()));
+        this(router, channel, new ClientState(router.getSettings().users(), clientId, channel.getHostHash()));
     }
 
     private ClientConnection(Router router, ClientChannel channel, ClientState state) {

@@ -8,32 +8,42 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
-import java.security.MessageDigest;
+import io.shardgate.router.dispatch.ClientUsers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's authentication, protocol version and name, and the commands that change them. */
 final class ClientState {
-    private static final byte[] DEFAULT_USER = "default".getBytes(UTF_8);
+    private static final byte[] DEFAULT_USER = ClientUsers.DEFAULT_NAME.getBytes(UTF_8);
     private static final int MAX_NAME_BYTES = 1_024;
 
-    private final byte @Nullable [] password;
+    private final @Nullable ClientUsers users;
     private final long clientId;
     private final int hostHash;
-    private boolean isAuthenticated;
+    private ClientUsers.@Nullable User user;
     private boolean isResp3;
     private byte @Nullable [] name;
     private int nameHash;
 
-    ClientState(@Nullable String password, long clientId, int hostHash) {
+    ClientState(@Nullable ClientUsers users, long clientId, int hostHash) {
         this.hostHash = hostHash;
-        this.password = password == null ? null : password.getBytes(UTF_8);
+        this.users = users;
         this.clientId = clientId;
-        isAuthenticated = password == null;
     }
 
     boolean isAuthenticated() {
-        return isAuthenticated;
+        return users == null || user != null;
+    }
+
+    boolean isUserRemoved() {
+        return user != null && user.isRemoved();
+    }
+
+    /** Throws {@code NOPERM} for a write of a read-only user. A transaction is a write if any of its steps is. */
+    void checkAccess(boolean isWrite) {
+        if (isWrite && user != null && !user.mayWrite()) {
+            throw new CommandException("NOPERM User " + user.getName() + " is read-only");
+        }
     }
 
     boolean isResp3() {
@@ -57,7 +67,7 @@ final class ClientState {
     byte[] executeReset() {
         setName(null);
         isResp3 = false;
-        isAuthenticated = password == null;
+        user = null;
         return new RespWriter().writeSimpleString("RESET").toByteArray();
     }
 
@@ -65,7 +75,7 @@ final class ClientState {
         if (arguments.length > 3) {
             throw new CommandException(Arguments.SYNTAX_ERROR);
         }
-        if (arguments.length == 2 && password == null) {
+        if (arguments.length == 2 && users == null) {
             throw new CommandException("ERR AUTH <password> called without any password configured for the default"
                     + " user. Are you sure your configuration is correct?");
         }
@@ -94,7 +104,7 @@ final class ClientState {
                         "ERR Syntax error in HELLO option " + Arguments.quoteArgument(arguments[index]));
             }
         }
-        if (!isAuthenticated) {
+        if (!isAuthenticated()) {
             throw new CommandException("NOAUTH HELLO must be called with the client already authenticated, otherwise"
                     + " the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and"
                     + " select the RESP protocol version at the same time");
@@ -128,19 +138,29 @@ final class ClientState {
         }
         if (Arguments.isKeyword(subcommand, "INFO") && arguments.length == 2) {
             String text = "id=" + clientId + " name=" + (name == null ? "" : new String(name, ISO_8859_1))
-                    + " db=0 user=default resp=" + (isResp3 ? 3 : 2) + "\n";
+                    + " db=0 user=" + getUserName() + " resp=" + (isResp3 ? 3 : 2) + "\n";
             return new RespWriter().writeBulkString(text).toByteArray();
         }
         throw ServerDescription.createSubcommandError(arguments, "CLIENT", "SETNAME, GETNAME, SETINFO, ID and INFO");
     }
 
-    private void authenticateUser(byte[] user, byte[] offeredPassword) {
-        // The time of isEqual depends only on the length of its first argument, which the client already knows.
-        boolean isPasswordValid = password == null || MessageDigest.isEqual(offeredPassword, password);
-        if (!isPasswordValid || !Arrays.equals(user, DEFAULT_USER)) {
+    byte[] executeAcl(byte[][] arguments) {
+        if (!Arguments.isKeyword(arguments[1], "WHOAMI") || arguments.length != 2) {
+            throw ServerDescription.createSubcommandError(arguments, "ACL", "WHOAMI");
+        }
+        return new RespWriter().writeBulkString(getUserName()).toByteArray();
+    }
+
+    private String getUserName() {
+        return user == null ? ClientUsers.DEFAULT_NAME : user.getName();
+    }
+
+    private void authenticateUser(byte[] userName, byte[] password) {
+        ClientUsers.User authenticated = users == null ? null : users.authenticateUser(userName, password);
+        if (users == null ? !Arrays.equals(userName, DEFAULT_USER) : authenticated == null) {
             throw new CommandException("WRONGPASS invalid username-password pair or user is disabled.");
         }
-        isAuthenticated = true;
+        user = authenticated;
     }
 
     static byte @Nullable [] parseName(byte[] text) {

@@ -63,7 +63,7 @@ final class CommandDecoder {
         this.progressListener = progressListener;
         this.quitListener = quitListener;
         dataCommands = new DataCommands(router, pipeline, account, state);
-        transaction = new TransactionCommands(router, pipeline, dataCommands);
+        transaction = new TransactionCommands(router, pipeline, dataCommands, state);
     }
 
     TransactionCommands getTransaction() {
@@ -192,6 +192,11 @@ final class CommandDecoder {
     }
 
     private void dispatchCommand(byte[][] arguments, CommandParser parser) {
+        if (state.isUserRemoved()) {
+            isAwaitingCredit = false;
+            quitListener.run();
+            return;
+        }
         RouterCommand command = RouterCommand.findCommand(arguments[0]);
         if (!state.isAuthenticated()
                 && command != RouterCommand.AUTH
@@ -237,6 +242,7 @@ final class CommandDecoder {
             case SELECT -> addOrQueueReply(LocalCommands.executeSelect(arguments));
             case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
             case COMMAND -> describeCommands(arguments);
+            case ACL -> addOrQueueReply(state.executeAcl(arguments));
             case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));
             case TOKENMERGE -> addOrQueueReply(dataCommands.mergeTokens(arguments));
             default -> dispatchOutsideTransaction(command, arguments, parser);
@@ -259,7 +265,10 @@ final class CommandDecoder {
             case AUTH -> addReply(state.executeAuth(arguments));
             case CLIENT -> addReply(state.executeClient(arguments));
             case MULTIPLEX -> addReply(executeMultiplex(arguments));
-            case FAULT -> addReply(LocalCommands.executeFault(arguments, router, channel));
+            case FAULT -> {
+state.checkAccess(true);
+addReply(LocalCommands.executeFault(arguments, router, channel));
+}
             default -> throw new IllegalStateException("command=" + command + " has no handler");
         }
     }

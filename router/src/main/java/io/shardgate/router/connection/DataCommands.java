@@ -66,6 +66,7 @@ final class DataCommands {
     }
 
     void addPlainCommand(DataCommand command, boolean isResp3) {
+        client.checkAccess(command.isWrite());
         checkPlainIncrement(router, command);
 
         addCommand(command, null, isResp3);
@@ -75,6 +76,7 @@ final class DataCommands {
 
         SessionOptions session = SessionOptions.parseOptions(arguments, router.getClusterId());
         DataCommand command = parser.parseCommand(arguments, session.commandIndex());
+        client.checkAccess(command.isWrite());
         if (command.needsRequestId() && session.requestId() == null) {
             throw new CommandException("REQIDREQUIRED a write inside SESSION needs REQID <request-id>");
         }

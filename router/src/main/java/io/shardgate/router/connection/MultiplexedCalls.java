@@ -277,6 +277,7 @@ final class MultiplexedCalls {
         long clientDeadlineNanos =
                 hasDeadlines ? parseDeadline(arguments[TIMEOUT_INDEX], deadlineNanos) : deadlineNanos;
         DataCommand command = arrival.parser().parseCall(arguments, getCommandIndex());
+        client.checkAccess(command.isWrite());
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getPools());
         if (parts.size() > 1) {
             throw new CommandException("CROSSSLOT the keys of a CALL must be in one shard, not in " + parts.size());

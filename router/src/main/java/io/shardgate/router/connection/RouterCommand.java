@@ -27,6 +27,7 @@ enum RouterCommand {
     COMMAND(-1),
     INFO(-1),
     CONFIG(-2),
+    ACL(-2),
     MULTIPLEX(-1),
     FAULT(3);
 

@@ -38,6 +38,7 @@ final class TransactionCommands {
     private final Router router;
     private final CommandPipeline pipeline;
     private final DataCommands dataCommands;
+    private final ClientState client;
     private Transaction transaction = new Transaction();
 
     /** A key of {@code WATCH}. Its sequence arrives later, and stays missing if that read fails. */
@@ -66,7 +67,8 @@ final class TransactionCommands {
         boolean isAborted;
     }
 
-    TransactionCommands(Router router, CommandPipeline pipeline, DataCommands dataCommands) {
+    TransactionCommands(Router router, CommandPipeline pipeline, DataCommands dataCommands, ClientState client) {
+        this.client = client;
         this.router = router;
         this.pipeline = pipeline;
         this.dataCommands = dataCommands;
@@ -116,6 +118,7 @@ final class TransactionCommands {
 
     byte[] queueCommand(byte[][] arguments) {
         DataCommand command = CommandTable.parseQueuedCommand(arguments);
+        client.checkAccess(command.isWrite());
         if (router.getPools().hasPools()) {
             // An unknown pool must be reported now, while the command can be repeated after a refresh.
             var _ = streamClusterSlots(command).toArray();
@@ -192,6 +195,7 @@ final class TransactionCommands {
                 .distinct()
                 .toArray();
         boolean isWrite = queued.commands.stream().anyMatch(DataCommand::isWrite);
+        client.checkAccess(isWrite);
         PendingCommand exec = new PendingCommand(slots, isWrite, isResp3);
 
         exec.watchStartNanos = queued.watchStartNanos;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The configuration of a router. The limits apply to each {@link Router}, that is, to each event loop.
  *
  * @param orderedTimeoutMillis the time after which a command outside {@code CALL} gets {@code TIMEOUT}, or 0 if it waits
- * @param clientPassword the password for {@code AUTH} and {@code HELLO}, or null if clients need none
+ * @param users the users of {@code AUTH} and {@code HELLO}, or null if clients need no password
  * @param arePlainIncrementsAllowed whether an increment may lack a request ID. Stock clients resend commands after a lost
  *     connection, so such an increment can be applied twice
  * @param maxRequestCount limit of unanswered requests. Reads may use half of it, and one group a quarter of each limit, so that a
@@ -21,7 +21,7 @@ public record RouterSettings(
         List<String> coordinatorAddresses,
         long requestTimeoutMillis,
         long orderedTimeoutMillis,
-        @Nullable String clientPassword,
+        @Nullable ClientUsers users,
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed,
         int maxRequestCount,
@@ -60,7 +60,7 @@ public record RouterSettings(
                 coordinatorAddresses,
                 requestTimeoutMillis,
                 0,
-                clientPassword,
+                clientPassword == null ? null : new ClientUsers(List.of(ClientUsers.Definition.createDefault(clientPassword))),
                 isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
                 DEFAULT_MAX_REQUEST_COUNT,
@@ -77,7 +77,7 @@ public record RouterSettings(
                 coordinatorAddresses,
                 requestTimeoutMillis,
                 orderedTimeoutMillis,
-                clientPassword,
+                users,
                 isFaultInjectionEnabled,
                 true,
                 maxRequestCount,
@@ -94,7 +94,7 @@ public record RouterSettings(
                 coordinatorAddresses,
                 requestTimeoutMillis,
                 timeoutMillis,
-                clientPassword,
+                users,
                 isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
                 maxRequestCount,
@@ -111,12 +111,16 @@ public record RouterSettings(
                 coordinatorAddresses,
                 requestTimeoutMillis,
                 orderedTimeoutMillis,
-                clientPassword,
+                users,
                 isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
                 maxRequestCount,
                 maxReadsPerNode,
                 arePreferred);
+    }
+
+    public RouterSettings withUsers(ClientUsers newUsers) {
+        return new RouterSettings(coordinatorAddresses, requestTimeoutMillis, orderedTimeoutMillis, newUsers, isFaultInjectionEnabled, arePlainIncrementsAllowed, maxRequestCount, maxReadsPerNode, arePrimaryReadsPreferred);
     }
 
     public boolean hasOrderedTimeout() {

@@ -1,0 +1,129 @@
+package io.shardgate.server;
+
+import io.shardgate.router.dispatch.ClientUsers;
+import io.shardgate.router.dispatch.ClientUsers.Definition;
+import io.shardgate.transport.security.Secret;
+import io.shardgate.transport.security.SecuritySettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A router's users are those of the last valid content of {@code --users-file}. No message quotes a line, which holds passwords. */
+final class UsersFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UsersFile.class);
+    private static final long POLL_INTERVAL_MILLIS = 250;
+    private static final long MAX_FILE_BYTES = 1 << 20;
+    private static final Pattern LINE_PATTERN =
+            Pattern.compile("([!-~]{1,128})\\s+(read-only|read-write)\\s+([^#\\s]\\S{0,1023})(?:\\s+([^#\\s]\\S{0,1023}))?");
+
+    private final Path file;
+    private final SecuritySettings security;
+    private final ClientUsers users;
+    private List<Definition> appliedDefinitions;
+    private List<Definition> lastReadDefinitions;
+    private @Nullable String lastError;
+
+    /** Throws IllegalArgumentException unless {@code file} is valid. */
+    UsersFile(Path file, SecuritySettings security) {
+        this.file = file;
+        this.security = security;
+        appliedDefinitions = readDefinitions();
+        lastReadDefinitions = appliedDefinitions;
+        users = new ClientUsers(appliedDefinitions);
+    }
+
+    ClientUsers getUsers() {
+        return users;
+    }
+
+    /** Polls the content, because a watch or a modification time misses the replacement of a symbolic link, as in Kubernetes. */
+    AutoCloseable startPolling() {
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("users-file").factory());
+        var _ = executor.scheduleWithFixedDelay(this::pollFile, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        return executor::shutdown;
+    }
+
+    /** Applies a content that two consecutive calls have read, because one may see a file that is being written. */
+    void pollFile() {
+        try {
+            List<Definition> definitions = readDefinitions();
+            if (definitions.equals(lastReadDefinitions) && !definitions.equals(appliedDefinitions)) {
+                users.replaceUsers(definitions);
+                appliedDefinitions = definitions;
+                LOGGER.info("Reloaded --users-file {}: userCount={}", file, definitions.size());
+            }
+            lastReadDefinitions = definitions;
+            lastError = null;
+        } catch (IllegalArgumentException e) {
+            if (lastError == null || !lastError.equals(e.getMessage())) {
+                LOGGER.error("Keeping the former users: {}", e.getMessage());
+            }
+            lastError = e.getMessage();
+        }
+    }
+
+    private List<Definition> readDefinitions() {
+        Map<String, Definition> definitionsByName = new LinkedHashMap<>();
+        List<String> lines = readText().lines().map(String::strip).toList();
+        for (int index = 0; index < lines.size(); index++) {
+            if (!lines.get(index).isEmpty() && !lines.get(index).startsWith("#")) {
+                Definition definition = parseLine(lines.get(index), index + 1);
+                if (definitionsByName.put(definition.name(), definition) != null) {
+                    throw createError("line " + (index + 1) + " repeats the name of an earlier line");
+                }
+            }
+        }
+        if (definitionsByName.isEmpty()) {
+            throw createError("it defines no user");
+        }
+        Secret password = security.clientPassword();
+        if (password != null
+                && definitionsByName.put(ClientUsers.DEFAULT_NAME, Definition.createDefault(password.getText())) != null) {
+            throw createError("both it and the client password define the user 'default'");
+        }
+        return List.copyOf(definitionsByName.values());
+    }
+
+    private Definition parseLine(String line, int lineNumber) {
+        Matcher fields = LINE_PATTERN.matcher(line);
+        if (!fields.matches()) {
+            throw createError("line " + lineNumber + " is not 'NAME read-only|read-write PASSWORD [PASSWORD]'");
+        }
+        List<String> passwords = fields.group(4) == null ? List.of(fields.group(3)) : List.of(fields.group(3), fields.group(4));
+        if (containsSecret(passwords, security.clusterSecret()) || containsSecret(passwords, security.adminSecret())) {
+            throw createError("a password in line " + lineNumber + " equals the cluster secret or the administrator secret");
+        }
+        return new Definition(fields.group(1), fields.group(2).equals("read-write"), passwords);
+    }
+
+    private static boolean containsSecret(List<String> passwords, @Nullable Secret secret) {
+        return secret != null && passwords.contains(secret.getText());
+    }
+
+    private String readText() {
+        try {
+            if (Files.size(file) > MAX_FILE_BYTES || !Files.isRegularFile(file)) {
+                throw createError("it is not a regular file of at most " + MAX_FILE_BYTES + " bytes");
+            }
+            return Files.readString(file).replaceFirst("\\A\\x{FEFF}", "");
+        } catch (IOException e) {
+            throw createError("cannot read it as UTF-8 text: " + e);
+        }
+    }
+
+    private IllegalArgumentException createError(String cause) {
+        return new IllegalArgumentException("--users-file " + file + ": " + cause);
+    }
+}
