@@ -31,7 +31,7 @@ class PackageLayerTest {
             disk | root > transfer > store, log > file
             backup      | root > format, backend > store
             commands | root > migration > execution, idempotency, transaction > keyspace
-            router | server > connection > root > transaction > dispatch > routing, memory
+            router | server > connection > root > transaction > dispatch > routing, memory, diagnosis
             cli | root > admin > local > session, process > text
             bench | command > scenario > options, report > load, verify, wide > history > driver, root
             simulator | root > fleet, recovery > fault, workload > check > cluster > disk, archive > runtime

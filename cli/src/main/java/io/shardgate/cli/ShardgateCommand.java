@@ -8,6 +8,8 @@ import io.shardgate.cli.admin.ChangesCommand;
 import io.shardgate.cli.admin.ClusterCommand;
 import io.shardgate.cli.admin.FaultCommand;
 import io.shardgate.cli.admin.GroupCommand;
+import io.shardgate.cli.admin.HotKeysCommand;
+import io.shardgate.cli.admin.LargeKeysCommand;
 import io.shardgate.cli.admin.LocateCommand;
 import io.shardgate.cli.admin.MoveCommand;
 import io.shardgate.cli.admin.NodeCommand;
@@ -58,6 +60,8 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             ClusterCommand.class,
             StatusCommand.class,
             LocateCommand.class,
+            HotKeysCommand.class,
+            LargeKeysCommand.class,
             MoveCommand.class,
             SplitCommand.class,
             BalancerCommand.class,

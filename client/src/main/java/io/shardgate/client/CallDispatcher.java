@@ -203,7 +203,7 @@ final class CallDispatcher {
             refusalNanosByRouter.put(connection.getAddress(), connection.getLastRefusalNanos());
         }
         lastConnectionError = errorText;
-        identity.recordConnectionError(errorText);
+        identity.recordConnectionError(connection.getAddress(), errorText);
         // Every router gets one prompt attempt before the backoff starts.
         if (!wasReady && ++failedConnectionCount >= settings.getRouters().size()) {
             nextConnectionNanos = System.nanoTime() + 2 * RetryPolicy.computeBackoffNanos(failedConnectionCount);

@@ -10,7 +10,9 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.UnknownPoolException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The cluster that the first router named. Sequences mean nothing on another, so its routers are refused. */
@@ -23,6 +25,7 @@ final class ClusterIdentity {
     private volatile PoolTable pools = PoolTable.createInitial(0, 0);
     private String lastError = "no router replied";
     private boolean isPasswordRefused;
+    private final Set<InetSocketAddress> failedRouters = new HashSet<>();
 
     long getClusterId() {
         return clusterId;
@@ -84,20 +87,21 @@ final class ClusterIdentity {
         }
     }
 
-    synchronized void recordConnectionError(String errorText) {
+    synchronized void recordConnectionError(InetSocketAddress router, String errorText) {
+        failedRouters.add(router);
+        notifyAll();
         if (!isPasswordRefused) {
             lastError = errorText;
             isPasswordRefused = errorText.startsWith("WRONGPASS") || errorText.startsWith("NOAUTH");
-            notifyAll();
         }
     }
 
-    /** Waits for the first handshake. */
-    synchronized void awaitRouter(Duration timeout) {
+    /** Waits for the first handshake. During a rotation only some routers accept a password, so each of {@code routers} is tried. */
+    synchronized void awaitRouter(List<InetSocketAddress> routers, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (pools.getRootCount() == 0) {
             long remainingNanos = deadlineNanos - System.nanoTime();
-            if (isPasswordRefused) {
+            if (isPasswordRefused && (remainingNanos <= 0 || failedRouters.containsAll(routers))) {
                 throw new NotAppliedException(lastError);
             }
             if (remainingNanos <= 0) {

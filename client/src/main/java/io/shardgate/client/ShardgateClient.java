@@ -67,13 +67,13 @@ public final class ShardgateClient implements AutoCloseable {
     /**
      * Creates a client and waits until one router has accepted a connection.
      *
-     * @throws NotAppliedException if none does within the call timeout, or if one refuses the password
+     * @throws NotAppliedException if none does within the call timeout, or if each has failed and one has refused the password
      */
     public static ShardgateClient connectToCluster(ClientSettings settings) {
         ShardgateClient client = new ShardgateClient(settings);
         try {
             client.dispatchers.forEach(CallDispatcher::startTimer);
-            client.identity.awaitRouter(settings.getCallTimeout());
+            client.identity.awaitRouter(settings.getRouters(), settings.getCallTimeout());
             return client;
         } catch (RuntimeException e) {
             client.close();

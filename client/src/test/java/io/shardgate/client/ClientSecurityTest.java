@@ -39,6 +39,25 @@ class ClientSecurityTest {
     }
 
     @Test
+    void usesTheOnlyRouterThatAcceptsItsPassword() throws Exception {
+        try (FakeRouter oldRouter = new FakeRouter(call -> {});
+                FakeRouter newRouter = new FakeRouter(call -> call.sendReply(1, ":4"))) {
+            oldRouter.password = "old";
+            newRouter.password = "new";
+            ClientSettings settings = new ClientSettings(List.of(oldRouter.getAddress(), newRouter.getAddress()));
+            // A client tries its routers in a random order.
+            for (int attempt = 0; attempt < 10; attempt++) {
+                try (ShardgateClient client = ShardgateClient.connectToCluster(settings.setPassword("new"))) {
+                    assertThat(client.createSession().executeCommand(Commands.countFields("k")))
+                            .isEqualTo(4);
+                }
+            }
+            assertThatThrownBy(() -> ShardgateClient.connectToCluster(settings.setPassword("neither")))
+                    .hasMessageStartingWith("WRONGPASS");
+        }
+    }
+
+    @Test
     void refusesACertificateOfAnotherHost() throws Exception {
         SSLContext context = createSslContext("dns:router.invalid");
         try (FakeRouter router = new FakeRouter(context.getServerSocketFactory(), call -> {})) {

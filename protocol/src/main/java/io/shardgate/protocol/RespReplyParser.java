@@ -188,7 +188,12 @@ public final class RespReplyParser {
 
     /** Reads any value: null, {@link Long}, {@link String}, {@link ErrorReply} or {@link List}. A map is flattened. */
     public @Nullable Object readValue() {
-        return readNestedValue(0);
+        return readNestedValue(0, RespReplyParser::readString);
+    }
+
+    /** Like {@link #readValue}, with a byte array for each bulk string. */
+    public @Nullable Object readBinaryValue() {
+        return readNestedValue(0, RespReplyParser::readBytes);
     }
 
     /** Consumes exactly one value, however much of it {@code decoder} reads. The decoder cannot read beyond it. */
@@ -219,7 +224,7 @@ public final class RespReplyParser {
         }
     }
 
-    private @Nullable Object readNestedValue(int depth) {
+    private @Nullable Object readNestedValue(int depth, Function<RespReplyParser, @Nullable Object> bulkDecoder) {
         if (depth > MAX_DEPTH) {
             throw new MalformedReplyException("reply is nested deeper than limit=" + MAX_DEPTH);
         }
@@ -230,11 +235,12 @@ public final class RespReplyParser {
         return switch (peekType()) {
             case ':' -> readInteger();
             case '-' -> new ErrorReply(readError());
-            case '+', '$' -> readString();
+            case '+' -> readString();
+case '$' -> bulkDecoder.apply(this);
             default -> {
                 List<@Nullable Object> elements = new ArrayList<>();
                 for (int remainingCount = readElementCount(); remainingCount > 0; remainingCount--) {
-                    elements.add(readNestedValue(depth + 1));
+                    elements.add(readNestedValue(depth + 1, bulkDecoder));
                 }
                 yield elements;
             }

@@ -28,6 +28,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.FloorAnnouncer;
 import io.shardgate.router.dispatch.ReachabilityReporter;
@@ -81,16 +82,18 @@ public final class Router implements StateMachine {
     private final StallDetector stallDetector;
 
     private final SequenceFloors sequenceFloors;
+    private final Diagnostics diagnostics;
     private final long startNanos;
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
 
     public Router(Environment environment, RouterSettings settings) {
-        this(environment, settings, new SequenceFloors());
+        this(environment, settings, new SequenceFloors(), new Diagnostics());
     }
 
-    /** The routers of one process share {@code sequenceFloors}. */
-    public Router(Environment environment, RouterSettings settings, SequenceFloors sequenceFloors) {
+    /** The routers of one process share {@code sequenceFloors} and {@code diagnostics}. */
+    public Router(Environment environment, RouterSettings settings, SequenceFloors sequenceFloors, Diagnostics diagnostics) {
+this.diagnostics = diagnostics;
         this.sequenceFloors = sequenceFloors;
         this.environment = environment;
         this.settings = settings;
@@ -102,7 +105,7 @@ public final class Router implements StateMachine {
         contact = new ClusterContact(environment, routes, subscription);
         commits = new CommitReporter(subscription);
         reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
-        dispatcher = new RequestDispatcher(environment, settings, routes, reachability);
+        dispatcher = new RequestDispatcher(environment, settings, routes, reachability, diagnostics);
         responses = new ResponseHandler(routes, dispatcher);
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
@@ -165,6 +168,10 @@ public final class Router implements StateMachine {
     public boolean hasSparseTraffic() {
         return dispatcher.hasSparseTraffic();
     }
+
+    public Diagnostics getDiagnostics() {
+return diagnostics;
+}
 
     public SequenceFloors getSequenceFloors() {
         return sequenceFloors;

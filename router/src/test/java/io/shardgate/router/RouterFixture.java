@@ -20,6 +20,7 @@ import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestTable;
 import io.shardgate.router.dispatch.RouterSettings;
@@ -67,7 +68,7 @@ public final class RouterFixture {
     }
 
     private RouterFixture(RouterSettings settings, MapUpdate map, SequenceFloors floors) {
-        router = new Router(environment, settings, floors);
+        router = new Router(environment, settings, floors, new Diagnostics());
         router.handleStart();
         deliverMessage("c0", map);
     }

@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.RouterSettings;
 import static java.util.Objects.requireNonNull;
 
@@ -54,6 +55,7 @@ public final class RouterProcess extends ServerProcess {
         RouterSettings routerSettings = loadRouterSettings();
         List<RouterLoop> loops = new ArrayList<>();
         SequenceFloors floors = new SequenceFloors();
+Diagnostics diagnostics = new Diagnostics();
         for (int index = 0; index < settings.eventLoopCount(); index++) {
             String name = "router-" + index;
             NettyEnvironment environment = settings.eventLoopCount() == 1
@@ -61,7 +63,7 @@ public final class RouterProcess extends ServerProcess {
                     : createEnvironment(name, Service.STORAGE, "event_loop", name);
             environment.prioritizeThreads();
             Router router = environment.startStateMachine(
-                    () -> new Router(environment, routerSettings, floors));
+                    () -> new Router(environment, routerSettings, floors, diagnostics));
             loops.add(new RouterLoop(environment, router));
         }
         RespServerSettings serverSettings = RespServerSettings.createForMemory(

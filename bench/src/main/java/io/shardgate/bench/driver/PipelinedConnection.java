@@ -1,10 +1,13 @@
 package io.shardgate.bench.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoop;
 import io.shardgate.client.ClientSettings;
 import io.shardgate.client.RespConnection;
 import io.shardgate.protocol.RespReplyParser;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +34,11 @@ public final class PipelinedConnection extends RespConnection implements AutoClo
 
     public PipelinedConnection(
             ClientSettings settings, EventLoop eventLoop, Function<RespReplyParser, @Nullable Object> decoder) {
-        super(settings, settings.getRouters().getFirst());
+        this(settings, settings.getRouters().getFirst(), eventLoop, decoder);
+    }
+
+    public PipelinedConnection(ClientSettings settings, InetSocketAddress address, EventLoop eventLoop, Function<RespReplyParser, @Nullable Object> decoder) {
+        super(settings, address);
         this.decoder = decoder;
         this.eventLoop = eventLoop;
         timeoutNanos = settings.getCallTimeout().toNanos();
@@ -46,7 +53,7 @@ public final class PipelinedConnection extends RespConnection implements AutoClo
             eventLoop.execute(() -> sendCommands(commands, future));
             return future.get(timeoutNanos, TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {
-            throw new IOException(String.valueOf(e.getCause()), e);
+            throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
         } catch (TimeoutException e) {
             throw new IOException("router " + getAddress() + " did not answer within the operation timeout", e);
         }

@@ -28,7 +28,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The options and the steps of {@code backup restore --tag}, which is one guarded write to a running cluster. */
-final class TagRestore {
+final class TagRestore extends RouterSelection {
     /** Exceeds the default intervals between restore points. */
     private static final Duration POINT_TIMEOUT = Duration.ofSeconds(90);
 
@@ -45,26 +45,6 @@ final class TagRestore {
 
     @Option(names = "--dry-run", description = "With --tag: show the changes without making them.")
     private boolean isDryRun;
-
-    @Option(
-            names = "--router",
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "With --tag: the routers of a deployed cluster.")
-    private @Nullable List<String> routerAddresses;
-
-    @Option(
-            names = "--client-password-file",
-            paramLabel = "FILE",
-            description = "With --tag: the routers' password. Default: variable "
-                    + SecuritySettings.CLIENT_PASSWORD_VARIABLE + ".")
-    private @Nullable Path passwordFile;
-
-    @Option(
-            names = "--client-tls-ca",
-            paramLabel = "FILE",
-            description = "With --tag: use TLS, and trust these PEM certificates.")
-    private @Nullable Path caFile;
 
     void restoreTag(ClusterArchive archive, Instant time, AdminOptions admin) throws IOException, InterruptedException {
         HashTag tag = HashTag.parseTag(tagText);
@@ -135,15 +115,5 @@ final class TagRestore {
                 .map(line ->
                         "\n  " + (line.length() > MAX_LINE_LENGTH ? line.substring(0, MAX_LINE_LENGTH) + "..." : line))
                 .collect(Collectors.joining());
-    }
-
-    private ClientSettings createSettings(AdminOptions admin) throws IOException {
-        Secret password = Secret.loadSecret(passwordFile, System.getenv(), SecuritySettings.CLIENT_PASSWORD_VARIABLE);
-        return new ClientSettings(routerAddresses == null ? admin.listLocalRouters() : routerAddresses)
-                .setPassword(password == null ? null : password.getText())
-                .setSslContext(
-                        caFile == null
-                                ? null
-                                : new TlsContext(new TlsSettings(null, null, caFile)).getJdkClientContext());
     }
 }

@@ -1,5 +1,8 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.diagnosis.ClientInfo;
+import java.util.List;
+import java.util.function.Predicate;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.Arrays;
 
@@ -73,6 +76,21 @@ public interface ClientChannel {
 
     /** Returns a hash of the client's host address. */
     default int getHostHash() {
+        return 0;
+    }
+
+    /** Returns the client's host and port. */
+    default String getAddress() {
+        return "";
+    }
+
+    /** Returns the open connections of the process. */
+    default List<ClientInfo> listClients() {
+        return List.of();
+    }
+
+    /** Aborts the connections of the process that match {@code filter}, and returns their number. */
+    default int killClients(Predicate<ClientInfo> filter) {
         return 0;
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.Router;
@@ -31,7 +32,7 @@ public final class ClientConnection {
 
     /** {@code clientId} is what {@code CLIENT ID} and {@code HELLO} report. */
     public ClientConnection(Router router, ClientChannel channel, long clientId) {
-        this(router, channel, new ClientState(router.getSettings().users(), clientId, channel.getHostHash()));
+        this(router, channel, new ClientState(router.getSettings().users(), new ClientInfo(clientId, channel.getAddress(), router.getEnvironment().getNanoTime()), channel.getHostHash()));
     }
 
     private ClientConnection(Router router, ClientChannel channel, ClientState state) {
@@ -39,7 +40,7 @@ public final class ClientConnection {
         this.channel = channel;
         account = channel.getCreditAccount();
         this.state = state;
-        pipeline = new CommandPipeline(router, channel, account, this::handleProgress);
+        pipeline = new CommandPipeline(router, channel, account, state.getInfo(), this::handleProgress);
         decoder = new CommandDecoder(router, channel, state, account, pipeline, this::handleProgress, this::endInput);
         transaction = decoder.getTransaction();
     }
@@ -61,6 +62,10 @@ public final class ClientConnection {
     public boolean hasFailedWrites() {
         return pipeline.hasFailedWrites();
     }
+
+    public ClientInfo getInfo() {
+ return state.getInfo();
+ }
 
     public boolean isAuthenticated() {
         return state.isAuthenticated();

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.diagnosis.ClientInfo;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,17 +19,21 @@ final class ClientState {
     private static final int MAX_NAME_BYTES = 1_024;
 
     private final @Nullable ClientUsers users;
-    private final long clientId;
+    private final ClientInfo info;
     private final int hostHash;
     private ClientUsers.@Nullable User user;
-    private boolean isResp3;
     private byte @Nullable [] name;
     private int nameHash;
 
-    ClientState(@Nullable ClientUsers users, long clientId, int hostHash) {
+    ClientState(@Nullable ClientUsers users, ClientInfo info, int hostHash) {
         this.hostHash = hostHash;
         this.users = users;
-        this.clientId = clientId;
+        this.info = info;
+        setUser(null);
+    }
+
+    ClientInfo getInfo() {
+        return info;
     }
 
     boolean isAuthenticated() {
@@ -47,16 +52,17 @@ final class ClientState {
     }
 
     boolean isResp3() {
-        return isResp3;
+        return info.isResp3();
     }
 
     void switchToResp3() {
-        isResp3 = true;
+        info.setResp3(true);
     }
 
     void setName(byte @Nullable [] newName) {
         name = newName;
         nameHash = Arrays.hashCode(newName);
+info.setName(newName == null ? "" : new String(newName, ISO_8859_1));
     }
 
     /** The connections of one host with one name, or without a name, count as one client in every queue. */
@@ -66,8 +72,8 @@ final class ClientState {
 
     byte[] executeReset() {
         setName(null);
-        isResp3 = false;
-        user = null;
+info.setResp3(false);
+setUser(null);
         return new RespWriter().writeSimpleString("RESET").toByteArray();
     }
 
@@ -84,7 +90,7 @@ final class ClientState {
     }
 
     byte[] executeHello(byte[][] arguments) {
-        long version = isResp3 ? 3 : 2;
+        long version = isResp3() ? 3 : 2;
         if (arguments.length > 1) {
             version = Arguments.parseInteger(arguments[1], "ERR Protocol version is not an integer or out of range");
         }
@@ -110,18 +116,18 @@ final class ClientState {
                     + " select the RESP protocol version at the same time");
         }
         setName(newName);
-        isResp3 = version == 3;
+        info.setResp3(version == 3);
         RespWriter reply = new RespWriter().writeMapHeader(7);
         reply.writeBulkString("server").writeBulkString("redis");
         reply.writeBulkString("version").writeBulkString(ServerDescription.REDIS_VERSION);
         reply.writeBulkString("proto").writeInteger(version);
-        reply.writeBulkString("id").writeInteger(clientId);
+        reply.writeBulkString("id").writeInteger(info.getId());
         reply.writeBulkString("mode").writeBulkString("standalone");
         reply.writeBulkString("role").writeBulkString("master");
         return reply.writeBulkString("modules").writeArrayHeader(0).toByteArray();
     }
 
-    byte[] executeClient(byte[][] arguments) {
+    byte[] executeClient(byte[][] arguments, long nowNanos) {
         byte[] subcommand = arguments[1];
         if (Arguments.isKeyword(subcommand, "SETNAME") && arguments.length == 3) {
             setName(parseName(arguments[2]));
@@ -134,25 +140,24 @@ final class ClientState {
             return new RespWriter().writeBulkString(name).toByteArray();
         }
         if (Arguments.isKeyword(subcommand, "ID") && arguments.length == 2) {
-            return new RespWriter().writeInteger(clientId).toByteArray();
+            return new RespWriter().writeInteger(info.getId()).toByteArray();
         }
         if (Arguments.isKeyword(subcommand, "INFO") && arguments.length == 2) {
-            String text = "id=" + clientId + " name=" + (name == null ? "" : new String(name, ISO_8859_1))
-                    + " db=0 user=" + getUserName() + " resp=" + (isResp3 ? 3 : 2) + "\n";
-            return new RespWriter().writeBulkString(text).toByteArray();
+return new RespWriter().writeBulkString(info.formatLine(nowNanos)).toByteArray();
         }
-        throw ServerDescription.createSubcommandError(arguments, "CLIENT", "SETNAME, GETNAME, SETINFO, ID and INFO");
+        throw ServerDescription.createSubcommandError(arguments, "CLIENT", "SETNAME, GETNAME, SETINFO, ID, INFO, LIST and KILL");
     }
 
     byte[] executeAcl(byte[][] arguments) {
         if (!Arguments.isKeyword(arguments[1], "WHOAMI") || arguments.length != 2) {
             throw ServerDescription.createSubcommandError(arguments, "ACL", "WHOAMI");
         }
-        return new RespWriter().writeBulkString(getUserName()).toByteArray();
+        return new RespWriter().writeBulkString(info.getUserName()).toByteArray();
     }
 
-    private String getUserName() {
-        return user == null ? ClientUsers.DEFAULT_NAME : user.getName();
+    private void setUser(ClientUsers.@Nullable User newUser) {
+user = newUser;
+info.setUserName(newUser == null ? ClientUsers.DEFAULT_NAME : newUser.getName());
     }
 
     private void authenticateUser(byte[] userName, byte[] password) {
@@ -160,7 +165,7 @@ final class ClientState {
         if (users == null ? !Arrays.equals(userName, DEFAULT_USER) : authenticated == null) {
             throw new CommandException("WRONGPASS invalid username-password pair or user is disabled.");
         }
-        user = authenticated;
+        setUser(authenticated);
     }
 
     static byte @Nullable [] parseName(byte[] text) {

@@ -43,6 +43,7 @@ final class CommandDecoder {
     private final Runnable quitListener;
     private final DataCommands dataCommands;
     private final TransactionCommands transaction;
+    private final DiagnosisCommands diagnosis;
     private @Nullable MultiplexedCalls multiplexedCalls;
     private @Nullable Deferral deferral;
     private boolean isAwaitingCredit;
@@ -64,6 +65,7 @@ final class CommandDecoder {
         this.quitListener = quitListener;
         dataCommands = new DataCommands(router, pipeline, account, state);
         transaction = new TransactionCommands(router, pipeline, dataCommands, state);
+diagnosis = new DiagnosisCommands(router, channel, state);
     }
 
     TransactionCommands getTransaction() {
@@ -192,8 +194,8 @@ final class CommandDecoder {
     }
 
     private void dispatchCommand(byte[][] arguments, CommandParser parser) {
+        isAwaitingCredit = false;
         if (state.isUserRemoved()) {
-            isAwaitingCredit = false;
             quitListener.run();
             return;
         }
@@ -263,13 +265,33 @@ final class CommandDecoder {
             }
             case HELLO -> addReply(state.executeHello(arguments));
             case AUTH -> addReply(state.executeAuth(arguments));
-            case CLIENT -> addReply(state.executeClient(arguments));
+            case CLIENT -> dispatchClientCommand(arguments);
+case SLOWLOG -> addLargeReply(diagnosis.executeSlowLog(arguments));
+case HOTTAGS -> addLargeReply(diagnosis.executeHotTags(arguments));
             case MULTIPLEX -> addReply(executeMultiplex(arguments));
             case FAULT -> {
 state.checkAccess(true);
 addReply(LocalCommands.executeFault(arguments, router, channel));
 }
             default -> throw new IllegalStateException("command=" + command + " has no handler");
+        }
+    }
+
+    private void dispatchClientCommand(byte[][] arguments) {
+        if (Arguments.isKeyword(arguments[1], "LIST")) {
+            addLargeReply(diagnosis.executeClientList(arguments));
+        } else if (Arguments.isKeyword(arguments[1], "KILL")) {
+            addReply(diagnosis.executeClientKill(arguments));
+        } else {
+            addReply(state.executeClient(arguments, router.getEnvironment().getNanoTime()));
+        }
+    }
+
+    /** Without credit for {@code reply}, its command runs again later. */
+    private void addLargeReply(byte[] reply) {
+        isAwaitingCredit = !pipeline.getCredit().ensureLocalReplyCredit(reply.length);
+        if (!isAwaitingCredit) {
+            addReply(reply);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
@@ -39,6 +40,7 @@ final class CommandPipeline {
     private final Router router;
     private final ClientChannel channel;
     private final CreditAccount account;
+    private final ClientInfo client;
     private final Runnable progressListener;
     private final StallGuard stallGuard;
     private final CumulativeOutputWait cumulativeWait;
@@ -61,7 +63,8 @@ final class CommandPipeline {
     private boolean hasPlainWrite;
     private boolean isStartingCommands;
 
-    CommandPipeline(Router router, ClientChannel channel, CreditAccount account, Runnable progressListener) {
+    CommandPipeline(Router router, ClientChannel channel, CreditAccount account, ClientInfo client, Runnable progressListener) {
+this.client = client;
         this.router = router;
         this.channel = channel;
         this.account = account;
@@ -95,7 +98,7 @@ final class CommandPipeline {
                 command.inputEndOffset,
                 command.watchStartNanos,
                 new CommandFence(command.slots, command.bufferedBytes),
-                credit.createCredit(command, command.isWrite ? Long.MAX_VALUE : maxReplyBytes));
+                credit.createCredit(command, command.isWrite ? Long.MAX_VALUE : maxReplyBytes), client);
     }
 
     boolean isEmpty() {

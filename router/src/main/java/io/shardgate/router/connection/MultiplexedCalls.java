@@ -298,7 +298,7 @@ final class MultiplexedCalls {
                         arrival.inputOffset(),
                         OptionalLong.empty(),
                         null,
-                        credit),
+                        credit, client.getInfo()),
                 client.getClientHash(),
                 clientDeadlineNanos);
     }

@@ -28,6 +28,8 @@ enum RouterCommand {
     INFO(-1),
     CONFIG(-2),
     ACL(-2),
+    SLOWLOG(-2),
+    HOTTAGS(-1),
     MULTIPLEX(-1),
     FAULT(3);
 

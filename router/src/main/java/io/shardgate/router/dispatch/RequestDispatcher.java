@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.router.diagnosis.Diagnostics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -64,6 +65,7 @@ public final class RequestDispatcher {
     final DuplicateCalls duplicateCalls;
     private final ShardOutages outages;
     private final RequestMonitor monitor;
+    private final RequestRecorder recorder;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();
 
     /** The ordered requests that wait for credit, or for room in {@link #requests}, oldest first. */
@@ -74,7 +76,7 @@ public final class RequestDispatcher {
     private int requestsSinceSparseRequest = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     public RequestDispatcher(
-            Environment environment, RouterSettings settings, RoutingTable routes, ReachabilityReporter reachability) {
+            Environment environment, RouterSettings settings, RoutingTable routes, ReachabilityReporter reachability, Diagnostics diagnostics) {
         this.environment = environment;
         this.settings = settings;
         this.routes = routes;
@@ -88,6 +90,7 @@ public final class RequestDispatcher {
         duplicateCalls = new DuplicateCalls(environment.getMetrics());
         outages = new ShardOutages(environment, settings, routes, this);
         monitor = new RequestMonitor(environment, routes, this);
+        recorder = new RequestRecorder(environment, routes, diagnostics);
     }
 
     public RequestMonitor getMonitor() {
@@ -518,6 +521,7 @@ public final class RequestDispatcher {
         if (request.shardRequest.origin() != null && !isVote) {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
+        recorder.recordResult(request, result, nowNanos);
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);
         for (int index = 0; index < duplicates.size(); index++) {

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.router.diagnosis.ClientInfo;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,12 @@ public record RequestOrigin(
         long inputOffset,
         OptionalLong watchStartNanos,
         @Nullable SlotFence slotFence,
-        RequestCredit credit) {
+        RequestCredit credit,
+ ClientInfo client) {
     /** Returns the origin of a request that only prepares the write of this one. */
     public RequestOrigin withoutPlainWrite() {
         return isPlainWrite
-                ? new RequestOrigin(stallObserver, false, inputOffset, watchStartNanos, slotFence, credit)
+                ? new RequestOrigin(stallObserver, false, inputOffset, watchStartNanos, slotFence, credit, client)
                 : this;
     }
 }

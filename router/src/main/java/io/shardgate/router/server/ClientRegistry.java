@@ -1,5 +1,8 @@
 package io.shardgate.router.server;
 
+import io.shardgate.router.diagnosis.ClientInfo;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -57,6 +60,18 @@ final class ClientRegistry {
         handlers.remove(previous);
         handlers.add(next);
         return !isDraining;
+    }
+
+    List<ClientInfo> listClients() {
+        return handlers.stream().map(RespChannelHandler::getInfo).toList();
+    }
+
+    /** Excludes {@link #replaceClient}, so that a migrating connection sees the mark on its new event loop. */
+    synchronized int killClients(Predicate<ClientInfo> filter) {
+        List<RespChannelHandler> matches =
+                handlers.stream().filter(handler -> filter.test(handler.getInfo())).toList();
+        matches.forEach(RespChannelHandler::requestKill);
+        return matches.size();
     }
 
     int getConnectionCount() {

@@ -1,5 +1,8 @@
 package io.shardgate.router.server;
 
+import io.shardgate.router.diagnosis.ClientInfo;
+import java.util.List;
+import io.netty.util.NetUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -129,6 +132,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             if (connection.isIdle()) {
                 replyDelay.recordPipelineStart();
             }
+            getInfo().recordActivity(environment.getNanoTime());
             input.appendInput((ByteBuf) message);
             environment.runGuarded(readTask);
             deferService();
@@ -304,6 +308,34 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
+    public String getAddress() {
+        return channel.remoteAddress() instanceof InetSocketAddress address
+                ? NetUtil.toSocketAddressString(address)
+                : "";
+    }
+
+    @Override
+    public List<ClientInfo> listClients() {
+        return registry.listClients();
+    }
+
+    @Override
+    public int killClients(Predicate<ClientInfo> filter) {
+        return registry.killClients(filter);
+    }
+
+    /** Callable from any thread. */
+    ClientInfo getInfo() {
+        return connection.getInfo();
+    }
+
+    /** Callable from any thread. */
+    void requestKill() {
+        getInfo().markKilled();
+        environment.execute(this::deferService);
+    }
+
+    @Override
     public long getReceivedBytes() {
         return input.getReceivedBytes();
     }
@@ -425,6 +457,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private void serviceConnection() {
         if (phase == Phase.RELEASED) {
             return;
+        } else if (getInfo().isKilled()) {
+            abortClient("CLIENT KILL has named it");
+            return;
         }
         advanceCommands();
         isServiceDeferred = false;
@@ -452,6 +487,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         boolean isReading = flowControl.admitsInput();
         account.settleCredit();
         activity.watchClient();
+        getInfo().recordBuffers(input.getBufferedBytes(), output.getBufferedBytes());
         // Netty's epoll channel fails if reading resumes after the end of the input.
         if (!isPeerOutputShutDown && isReading == isInputPaused()) {
             channel.config().setAutoRead(isReading);
@@ -494,6 +530,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             channel.pipeline().addLast(successor);
             if (!registry.replaceClient(this, successor)) {
                 successor.advancePhase(Phase.DRAINING);
+            } else if (getInfo().isKilled()) {
+                successor.deferService();
             }
         });
         return true;

@@ -1,0 +1,84 @@
+package io.shardgate.router.dispatch;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.router.diagnosis.ClientInfo;
+import io.shardgate.router.diagnosis.Diagnostics;
+import io.shardgate.router.diagnosis.HotTags.TagLoad;
+import io.shardgate.router.diagnosis.SlowLog;
+import io.shardgate.router.diagnosis.SlowLog.SlowRequest;
+import io.shardgate.router.routing.RoutingTable;
+import java.util.SplittableRandom;
+
+/** Passes the slow requests of clients, and a random sample of all, to {@link Diagnostics}. Any other request takes no lock. */
+final class RequestRecorder {
+    private static final int MEAN_SAMPLE_INTERVAL = 32;
+
+    private final Environment environment;
+    private final RoutingTable routes;
+    private final Diagnostics diagnostics;
+
+    /** Separate from the environment's generator, so that sampling changes no other decision. */
+    private final SplittableRandom random = new SplittableRandom(0);
+
+    private int requestsUntilSample = 1;
+
+    RequestRecorder(Environment environment, RoutingTable routes, Diagnostics diagnostics) {
+        this.environment = environment;
+        this.routes = routes;
+        this.diagnostics = diagnostics;
+    }
+
+    void recordResult(RoutedRequest request, CallResult result, long nowNanos) {
+        RequestOrigin origin = request.shardRequest.origin();
+        if (origin == null) {
+            return;
+        }
+        if (--requestsUntilSample == 0) {
+            requestsUntilSample = random.nextInt(1, 2 * MEAN_SAMPLE_INTERVAL);
+            recordSample(request, origin.client(), nowNanos);
+        }
+        if (nowNanos - request.startNanos >= SlowLog.MIN_DURATION_NANOS) {
+            DataCommand command = request.shardRequest.command();
+            long sendNanos = request.sendCount == 0 ? nowNanos : request.sendNanos;
+            diagnostics
+                    .slowLog()
+                    .addRequest(new SlowRequest(
+                            environment.getWallClockMillis(),
+                            command.type().name(),
+                            command.findFirstKey(),
+                            result.status().name(),
+                            request.shardId,
+                            routes.getShard(request.shardId).groupId,
+                            request.sendCount,
+                            sendNanos - request.startNanos,
+                            nowNanos - sendNanos,
+                            origin.client()));
+        }
+    }
+
+    private void recordSample(RoutedRequest request, ClientInfo client, long nowNanos) {
+        DataCommand command = request.shardRequest.command();
+        byte[] key = command.findFirstKey();
+        if (key == null) {
+            return;
+        }
+        // A pipeline's commands on one slot travel as the steps of one request.
+        long commandCount = (long) MEAN_SAMPLE_INTERVAL
+                * (command.type() == CommandType.SHARDEXEC ? command.steps().size() : 1);
+        diagnostics
+                .hotTags()
+                .addSample(
+                        new TagLoad(
+                                new String(Slots.getHashTag(key), ISO_8859_1),
+                                request.shardId,
+                                request.isWrite ? 0 : commandCount,
+                                request.isWrite ? commandCount : 0,
+                                client),
+                        nowNanos);
+    }
+}
