@@ -27,7 +27,7 @@ class UserAccessTest {
 
     @ParameterizedTest
     @ValueSource(strings = {
-        "SET b 1", "INCR b", "GETDEL b", "ERASETAG b", "CANCELREQUEST b id", "FAULT HOLDMAP ON", WRITING_TXN, "TXN 2 GET a 3 SET b 1",
+        "SET b 1", "INCR b", "GETDEL b", "ERASETAG b", "CANCELREQUEST b id", "FAULT HOLDMAP ON", "SLOWLOG RESET", "CLIENT KILL ID 2", WRITING_TXN, "TXN 2 GET a 3 SET b 1",
         "SESSION NEW REQID id " + WRITING_TXN, "MULTIPLEX,CALL 1 -1 0 id " + WRITING_TXN, "MULTI,GET b,SET b 1,EXEC"
     })
     void refusesEveryFormOfWriteFromAReadOnlyUser(String commands) {
