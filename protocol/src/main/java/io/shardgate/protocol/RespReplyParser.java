@@ -236,7 +236,7 @@ public final class RespReplyParser {
             case ':' -> readInteger();
             case '-' -> new ErrorReply(readError());
             case '+' -> readString();
-case '$' -> bulkDecoder.apply(this);
+            case '$' -> bulkDecoder.apply(this);
             default -> {
                 List<@Nullable Object> elements = new ArrayList<>();
                 for (int remainingCount = readElementCount(); remainingCount > 0; remainingCount--) {

@@ -92,8 +92,9 @@ public final class Router implements StateMachine {
     }
 
     /** The routers of one process share {@code sequenceFloors} and {@code diagnostics}. */
-    public Router(Environment environment, RouterSettings settings, SequenceFloors sequenceFloors, Diagnostics diagnostics) {
-this.diagnostics = diagnostics;
+    public Router(
+            Environment environment, RouterSettings settings, SequenceFloors sequenceFloors, Diagnostics diagnostics) {
+        this.diagnostics = diagnostics;
         this.sequenceFloors = sequenceFloors;
         this.environment = environment;
         this.settings = settings;
@@ -170,8 +171,8 @@ this.diagnostics = diagnostics;
     }
 
     public Diagnostics getDiagnostics() {
-return diagnostics;
-}
+        return diagnostics;
+    }
 
     public SequenceFloors getSequenceFloors() {
         return sequenceFloors;

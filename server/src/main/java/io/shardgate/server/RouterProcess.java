@@ -1,12 +1,12 @@
 package io.shardgate.server;
 
-import io.shardgate.router.diagnosis.Diagnostics;
-import io.shardgate.router.dispatch.RouterSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterHeartbeats;
 import io.shardgate.router.SequenceFloors;
+import io.shardgate.router.diagnosis.Diagnostics;
+import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.router.server.RespServer;
 import io.shardgate.router.server.RespServerSettings;
 import io.shardgate.router.server.RouterLoop;
@@ -55,15 +55,15 @@ public final class RouterProcess extends ServerProcess {
         RouterSettings routerSettings = loadRouterSettings();
         List<RouterLoop> loops = new ArrayList<>();
         SequenceFloors floors = new SequenceFloors();
-Diagnostics diagnostics = new Diagnostics();
+        Diagnostics diagnostics = new Diagnostics();
         for (int index = 0; index < settings.eventLoopCount(); index++) {
             String name = "router-" + index;
             NettyEnvironment environment = settings.eventLoopCount() == 1
                     ? createEnvironment(name, Service.STORAGE)
                     : createEnvironment(name, Service.STORAGE, "event_loop", name);
             environment.prioritizeThreads();
-            Router router = environment.startStateMachine(
-                    () -> new Router(environment, routerSettings, floors, diagnostics));
+            Router router =
+                    environment.startStateMachine(() -> new Router(environment, routerSettings, floors, diagnostics));
             loops.add(new RouterLoop(environment, router));
         }
         RespServerSettings serverSettings = RespServerSettings.createForMemory(
@@ -87,7 +87,8 @@ Diagnostics diagnostics = new Diagnostics();
         if (settings.usersFile() == null) {
             return settings.createRouterSettings();
         }
-        UsersFile usersFile = new UsersFile(settings.usersFile(), settings.process().security());
+        UsersFile usersFile =
+                new UsersFile(settings.usersFile(), settings.process().security());
         addResource(usersFile.startPolling());
         return settings.createRouterSettings().withUsers(usersFile.getUsers());
     }

@@ -1,11 +1,11 @@
 package io.shardgate.server;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of a router process.
@@ -22,7 +22,8 @@ public record RouterProcessSettings(
         Duration orderedTimeout,
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed,
-        boolean arePrimaryReadsPreferred, @Nullable Path usersFile) {
+        boolean arePrimaryReadsPreferred,
+        @Nullable Path usersFile) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
             Duration.ofMillis(RouterSettings.DEFAULT_REQUEST_TIMEOUT_MILLIS);
 
@@ -43,8 +44,8 @@ public record RouterProcessSettings(
         }
         process.requireClusterSecretUnlessLoopback();
         if (usersFile == null) {
-        process.requireSecretUnlessLoopback(
-                process.security().clientPassword(), "client password", SecuritySettings.CLIENT_PASSWORD_VARIABLE);
+            process.requireSecretUnlessLoopback(
+                    process.security().clientPassword(), "client password", SecuritySettings.CLIENT_PASSWORD_VARIABLE);
         } else {
             // Reports an invalid file before a local cluster starts any process.
             var _ = new UsersFile(usersFile, process.security());

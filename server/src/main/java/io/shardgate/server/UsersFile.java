@@ -24,8 +24,8 @@ final class UsersFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(UsersFile.class);
     private static final long POLL_INTERVAL_MILLIS = 250;
     private static final long MAX_FILE_BYTES = 1 << 20;
-    private static final Pattern LINE_PATTERN =
-            Pattern.compile("([!-~]{1,128})\\s+(read-only|read-write)\\s+([^#\\s]\\S{0,1023})(?:\\s+([^#\\s]\\S{0,1023}))?");
+    private static final Pattern LINE_PATTERN = Pattern.compile(
+            "([!-~]{1,128})\\s+(read-only|read-write)\\s+([^#\\s]\\S{0,1023})(?:\\s+([^#\\s]\\S{0,1023}))?");
 
     private final Path file;
     private final SecuritySettings security;
@@ -90,7 +90,8 @@ final class UsersFile {
         }
         Secret password = security.clientPassword();
         if (password != null
-                && definitionsByName.put(ClientUsers.DEFAULT_NAME, Definition.createDefault(password.getText())) != null) {
+                && definitionsByName.put(ClientUsers.DEFAULT_NAME, Definition.createDefault(password.getText()))
+                        != null) {
             throw createError("both it and the client password define the user 'default'");
         }
         return List.copyOf(definitionsByName.values());
@@ -101,9 +102,11 @@ final class UsersFile {
         if (!fields.matches()) {
             throw createError("line " + lineNumber + " is not 'NAME read-only|read-write PASSWORD [PASSWORD]'");
         }
-        List<String> passwords = fields.group(4) == null ? List.of(fields.group(3)) : List.of(fields.group(3), fields.group(4));
+        List<String> passwords =
+                fields.group(4) == null ? List.of(fields.group(3)) : List.of(fields.group(3), fields.group(4));
         if (containsSecret(passwords, security.clusterSecret()) || containsSecret(passwords, security.adminSecret())) {
-            throw createError("a password in line " + lineNumber + " equals the cluster secret or the administrator secret");
+            throw createError(
+                    "a password in line " + lineNumber + " equals the cluster secret or the administrator secret");
         }
         return new Definition(fields.group(1), fields.group(2).equals("read-write"), passwords);
     }

@@ -70,7 +70,8 @@ class InProcessClusterTest {
         coordinator = CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
                 createSettings("coordinator"), directory.resolve("coordinator"), null, PlacementSettings.DEFAULT));
         router = RouterProcess.startProcess(
-                new RouterProcessSettings(createSettings("router"), 2, TIMEOUT, Duration.ZERO, false, true, false, null),
+                new RouterProcessSettings(
+                        createSettings("router"), 2, TIMEOUT, Duration.ZERO, false, true, false, null),
                 directory.resolve("router"));
         STORAGE_IDS.forEach(this::startStorage);
         runCommand(new AdminCommand.AddGroup(STORAGE_IDS, true));

@@ -10,9 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,8 @@ class DiagnosisTest {
     @BeforeAll
     static void startCluster() throws IOException {
         Files.writeString(directory.resolve("password"), "reader-password\n");
-        cluster = ClusterFixture.startCluster(1, 2, 2, "--users-file", writeUsers("first").toString());
+        cluster = ClusterFixture.startCluster(
+                1, 2, 2, "--users-file", writeUsers("first").toString());
     }
 
     @AfterAll
@@ -92,8 +93,10 @@ class DiagnosisTest {
                 Jedis victim = connectGame(0)) {
             victim.clientSetname("stuck");
             long victimId = victim.clientId();
-            assertThat(operator.clientList()).containsPattern("id=" + victimId + " addr=127.0.0.1:\\d+ name=stuck .* user=game ");
-            assertThat(operator.clientKill(ClientKillParams.clientKillParams().id(Long.toString(victimId)))).isEqualTo(1);
+            assertThat(operator.clientList())
+                    .containsPattern("id=" + victimId + " addr=127.0.0.1:\\d+ name=stuck .* user=game ");
+            assertThat(operator.clientKill(ClientKillParams.clientKillParams().id(Long.toString(victimId))))
+                    .isEqualTo(1);
             await().atMost(WAIT_TIMEOUT).until(() -> !operator.clientList().contains("name=stuck"));
             assertThatThrownBy(victim::ping).isInstanceOf(JedisConnectionException.class);
         }
@@ -118,7 +121,9 @@ class DiagnosisTest {
         try (Jedis existing = connectGame(0);
                 Jedis later = cluster.connectJedis(0)) {
             writeUsers("second");
-            await().atMost(WAIT_TIMEOUT).ignoreExceptions().until(() -> later.auth("game", "second").equals("OK"));
+            await().atMost(WAIT_TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> later.auth("game", "second").equals("OK"));
             assertThatThrownBy(() -> later.auth("game", "first")).hasMessageStartingWith("WRONGPASS");
             assertThat(existing.set("rotated", "1")).isEqualTo("OK");
             later.auth("oncall", "reader-password");
@@ -128,7 +133,8 @@ class DiagnosisTest {
     }
 
     private static Path writeUsers(String rotatingPassword) throws IOException {
-        return Files.writeString(directory.resolve("users"), READER_LINE + "game read-write constant " + rotatingPassword + "\n");
+        return Files.writeString(
+                directory.resolve("users"), READER_LINE + "game read-write constant " + rotatingPassword + "\n");
     }
 
     private static Jedis connectGame(int routerIndex) {
@@ -138,7 +144,13 @@ class DiagnosisTest {
     }
 
     private static JsonNode runAsReader(String... arguments) {
-        return cluster.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--json", "--client-user=oncall", "--client-password-file=" + directory.resolve("password"))).toArray())
+        return cluster.runCommand(Stream.concat(
+                                Stream.of(arguments),
+                                Stream.of(
+                                        "--json",
+                                        "--client-user=oncall",
+                                        "--client-password-file=" + directory.resolve("password")))
+                        .toArray())
                 .assertSuccess()
                 .parseJson();
     }

@@ -37,7 +37,11 @@ public final class PipelinedConnection extends RespConnection implements AutoClo
         this(settings, settings.getRouters().getFirst(), eventLoop, decoder);
     }
 
-    public PipelinedConnection(ClientSettings settings, InetSocketAddress address, EventLoop eventLoop, Function<RespReplyParser, @Nullable Object> decoder) {
+    public PipelinedConnection(
+            ClientSettings settings,
+            InetSocketAddress address,
+            EventLoop eventLoop,
+            Function<RespReplyParser, @Nullable Object> decoder) {
         super(settings, address);
         this.decoder = decoder;
         this.eventLoop = eventLoop;

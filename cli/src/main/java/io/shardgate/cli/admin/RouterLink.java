@@ -62,7 +62,8 @@ final class RouterLink implements AutoCloseable {
 
     /** Returns the reply of a command that replies with an array. */
     List<?> readArray(String... arguments) throws IOException, InterruptedException {
-        return (List<?>) requireNonNull(executeCommands(List.<byte[][]>of(encodeCommand(arguments))).getFirst());
+        return (List<?>) requireNonNull(
+                executeCommands(List.<byte[][]>of(encodeCommand(arguments))).getFirst());
     }
 
     /** Visits the keys of a pool from {@code firstPosition} to {@code lastPosition}. The last page may have later keys too. */
@@ -73,8 +74,8 @@ final class RouterLink implements AutoCloseable {
         do {
             List<?> page = readArray("SCAN", Long.toString(cursor), "COUNT", "100");
             cursor = ScanCursors.parseCursor((byte[]) page.getFirst());
-            visitor.visitKeys(((List<?>) page.getLast())
-                    .stream().map(byte[].class::cast).toList());
+            visitor.visitKeys(
+                    ((List<?>) page.getLast()).stream().map(byte[].class::cast).toList());
         } while (cursor != 0 && cursor <= lastCursor);
     }
 
@@ -83,5 +84,4 @@ final class RouterLink implements AutoCloseable {
         connection.close();
         var _ = eventLoops.shutdownGracefully();
     }
-
 }

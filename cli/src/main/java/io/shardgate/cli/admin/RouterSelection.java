@@ -13,7 +13,11 @@ import picocli.CommandLine.Option;
 
 /** The options of a command that connects to routers as a client. */
 class RouterSelection {
-    @Option(names = "--router", split = ",", paramLabel = "HOST:PORT", description = "The routers of a deployed cluster.")
+    @Option(
+            names = "--router",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The routers of a deployed cluster.")
     private @Nullable List<String> routerAddresses;
 
     @Option(names = "--client-user", paramLabel = "NAME", description = "The user of the password.")

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /** Finds the largest hash tags among keys that arrive in slot order. It holds only one slot's tags and the result. */
 final class TagSizes {
-    record TagSize(ByteBuffer tag, int shardId, long byteCount, long keyCount, ByteBuffer largestKey, long largestKeyBytes) {
+    record TagSize(
+            ByteBuffer tag, int shardId, long byteCount, long keyCount, ByteBuffer largestKey, long largestKeyBytes) {
         private TagSize addSize(TagSize other) {
             TagSize larger = other.largestKeyBytes > largestKeyBytes ? other : this;
             return new TagSize(
@@ -48,7 +49,8 @@ final class TagSizes {
             currentSlot = slot;
         }
         ByteBuffer tag = ByteBuffer.wrap(Slots.getHashTag(key));
-        slotSizes.merge(tag, new TagSize(tag, shardId, byteCount, 1, ByteBuffer.wrap(key), byteCount), TagSize::addSize);
+        slotSizes.merge(
+                tag, new TagSize(tag, shardId, byteCount, 1, ByteBuffer.wrap(key), byteCount), TagSize::addSize);
     }
 
     List<TagSize> listLargest() {

@@ -1,8 +1,8 @@
 package io.shardgate.cli.process;
 
-import java.nio.file.Path;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RouterProcessSettings;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,10 @@ public final class RouterOptions {
                     "Send reads to a primary while it has spare capacity, to save CPU time. Followers serve the rest.")
     boolean arePrimaryReadsPreferred;
 
-    @Option(names = "--users-file", paramLabel = "FILE", description = "Lines of 'NAME read-only|read-write PASSWORD [PASSWORD]'. Reloaded when it changes.")
+    @Option(
+            names = "--users-file",
+            paramLabel = "FILE",
+            description = "Lines of 'NAME read-only|read-write PASSWORD [PASSWORD]'. Reloaded when it changes.")
     @Nullable
     Path usersFile;
 
@@ -53,6 +56,7 @@ public final class RouterOptions {
                 orderedTimeout,
                 commonOptions.isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
-                arePrimaryReadsPreferred, usersFile);
+                arePrimaryReadsPreferred,
+                usersFile);
     }
 }

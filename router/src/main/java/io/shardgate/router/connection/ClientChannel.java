@@ -1,10 +1,10 @@
 package io.shardgate.router.connection;
 
 import io.shardgate.router.diagnosis.ClientInfo;
-import java.util.List;
-import java.util.function.Predicate;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** The transport beneath a {@link ClientConnection}. All methods run on the router's thread. */
 public interface ClientChannel {

@@ -1,9 +1,9 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.Router;
+import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.List;
 import java.util.OptionalInt;
@@ -32,7 +32,16 @@ public final class ClientConnection {
 
     /** {@code clientId} is what {@code CLIENT ID} and {@code HELLO} report. */
     public ClientConnection(Router router, ClientChannel channel, long clientId) {
-        this(router, channel, new ClientState(router.getSettings().users(), new ClientInfo(clientId, channel.getAddress(), router.getEnvironment().getNanoTime()), channel.getHostHash()));
+        this(
+                router,
+                channel,
+                new ClientState(
+                        router.getSettings().users(),
+                        new ClientInfo(
+                                clientId,
+                                channel.getAddress(),
+                                router.getEnvironment().getNanoTime()),
+                        channel.getHostHash()));
     }
 
     private ClientConnection(Router router, ClientChannel channel, ClientState state) {
@@ -64,8 +73,8 @@ public final class ClientConnection {
     }
 
     public ClientInfo getInfo() {
- return state.getInfo();
- }
+        return state.getInfo();
+    }
 
     public boolean isAuthenticated() {
         return state.isAuthenticated();

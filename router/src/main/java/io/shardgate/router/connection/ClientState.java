@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.router.diagnosis.ClientInfo;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
+import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.dispatch.ClientUsers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ final class ClientState {
     void setName(byte @Nullable [] newName) {
         name = newName;
         nameHash = Arrays.hashCode(newName);
-info.setName(newName == null ? "" : new String(newName, ISO_8859_1));
+        info.setName(newName == null ? "" : new String(newName, ISO_8859_1));
     }
 
     /** The connections of one host with one name, or without a name, count as one client in every queue. */
@@ -72,8 +72,8 @@ info.setName(newName == null ? "" : new String(newName, ISO_8859_1));
 
     byte[] executeReset() {
         setName(null);
-info.setResp3(false);
-setUser(null);
+        info.setResp3(false);
+        setUser(null);
         return new RespWriter().writeSimpleString("RESET").toByteArray();
     }
 
@@ -143,9 +143,10 @@ setUser(null);
             return new RespWriter().writeInteger(info.getId()).toByteArray();
         }
         if (Arguments.isKeyword(subcommand, "INFO") && arguments.length == 2) {
-return new RespWriter().writeBulkString(info.formatLine(nowNanos)).toByteArray();
+            return new RespWriter().writeBulkString(info.formatLine(nowNanos)).toByteArray();
         }
-        throw ServerDescription.createSubcommandError(arguments, "CLIENT", "SETNAME, GETNAME, SETINFO, ID, INFO, LIST and KILL");
+        throw ServerDescription.createSubcommandError(
+                arguments, "CLIENT", "SETNAME, GETNAME, SETINFO, ID, INFO, LIST and KILL");
     }
 
     byte[] executeAcl(byte[][] arguments) {
@@ -156,8 +157,8 @@ return new RespWriter().writeBulkString(info.formatLine(nowNanos)).toByteArray()
     }
 
     private void setUser(ClientUsers.@Nullable User newUser) {
-user = newUser;
-info.setUserName(newUser == null ? ClientUsers.DEFAULT_NAME : newUser.getName());
+        user = newUser;
+        info.setUserName(newUser == null ? ClientUsers.DEFAULT_NAME : newUser.getName());
     }
 
     private void authenticateUser(byte[] userName, byte[] password) {

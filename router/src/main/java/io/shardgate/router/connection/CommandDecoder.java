@@ -65,7 +65,7 @@ final class CommandDecoder {
         this.quitListener = quitListener;
         dataCommands = new DataCommands(router, pipeline, account, state);
         transaction = new TransactionCommands(router, pipeline, dataCommands, state);
-diagnosis = new DiagnosisCommands(router, channel, state);
+        diagnosis = new DiagnosisCommands(router, channel, state);
     }
 
     TransactionCommands getTransaction() {
@@ -266,13 +266,13 @@ diagnosis = new DiagnosisCommands(router, channel, state);
             case HELLO -> addReply(state.executeHello(arguments));
             case AUTH -> addReply(state.executeAuth(arguments));
             case CLIENT -> dispatchClientCommand(arguments);
-case SLOWLOG -> addLargeReply(diagnosis.executeSlowLog(arguments));
-case HOTTAGS -> addLargeReply(diagnosis.executeHotTags(arguments));
+            case SLOWLOG -> addLargeReply(diagnosis.executeSlowLog(arguments));
+            case HOTTAGS -> addLargeReply(diagnosis.executeHotTags(arguments));
             case MULTIPLEX -> addReply(executeMultiplex(arguments));
             case FAULT -> {
-state.checkAccess(true);
-addReply(LocalCommands.executeFault(arguments, router, channel));
-}
+                state.checkAccess(true);
+                addReply(LocalCommands.executeFault(arguments, router, channel));
+            }
             default -> throw new IllegalStateException("command=" + command + " has no handler");
         }
     }

@@ -1,9 +1,9 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
+import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.SlotFence;
@@ -63,8 +63,9 @@ final class CommandPipeline {
     private boolean hasPlainWrite;
     private boolean isStartingCommands;
 
-    CommandPipeline(Router router, ClientChannel channel, CreditAccount account, ClientInfo client, Runnable progressListener) {
-this.client = client;
+    CommandPipeline(
+            Router router, ClientChannel channel, CreditAccount account, ClientInfo client, Runnable progressListener) {
+        this.client = client;
         this.router = router;
         this.channel = channel;
         this.account = account;
@@ -98,7 +99,8 @@ this.client = client;
                 command.inputEndOffset,
                 command.watchStartNanos,
                 new CommandFence(command.slots, command.bufferedBytes),
-                credit.createCredit(command, command.isWrite ? Long.MAX_VALUE : maxReplyBytes), client);
+                credit.createCredit(command, command.isWrite ? Long.MAX_VALUE : maxReplyBytes),
+                client);
     }
 
     boolean isEmpty() {

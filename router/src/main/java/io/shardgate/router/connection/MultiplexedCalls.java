@@ -298,7 +298,8 @@ final class MultiplexedCalls {
                         arrival.inputOffset(),
                         OptionalLong.empty(),
                         null,
-                        credit, client.getInfo()),
+                        credit,
+                        client.getInfo()),
                 client.getClientHash(),
                 clientDeadlineNanos);
     }

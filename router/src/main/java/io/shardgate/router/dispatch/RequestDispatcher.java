@@ -1,6 +1,5 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.router.diagnosis.Diagnostics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -14,6 +13,7 @@ import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
 import io.shardgate.router.dispatch.StallObserver.Decision;
@@ -76,7 +76,11 @@ public final class RequestDispatcher {
     private int requestsSinceSparseRequest = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     public RequestDispatcher(
-            Environment environment, RouterSettings settings, RoutingTable routes, ReachabilityReporter reachability, Diagnostics diagnostics) {
+            Environment environment,
+            RouterSettings settings,
+            RoutingTable routes,
+            ReachabilityReporter reachability,
+            Diagnostics diagnostics) {
         this.environment = environment;
         this.settings = settings;
         this.routes = routes;

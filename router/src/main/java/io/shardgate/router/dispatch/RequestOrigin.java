@@ -19,7 +19,7 @@ public record RequestOrigin(
         OptionalLong watchStartNanos,
         @Nullable SlotFence slotFence,
         RequestCredit credit,
- ClientInfo client) {
+        ClientInfo client) {
     /** Returns the origin of a request that only prepares the write of this one. */
     public RequestOrigin withoutPlainWrite() {
         return isPlainWrite

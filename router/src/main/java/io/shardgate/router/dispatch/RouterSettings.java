@@ -60,7 +60,9 @@ public record RouterSettings(
                 coordinatorAddresses,
                 requestTimeoutMillis,
                 0,
-                clientPassword == null ? null : new ClientUsers(List.of(ClientUsers.Definition.createDefault(clientPassword))),
+                clientPassword == null
+                        ? null
+                        : new ClientUsers(List.of(ClientUsers.Definition.createDefault(clientPassword))),
                 isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
                 DEFAULT_MAX_REQUEST_COUNT,
@@ -120,7 +122,16 @@ public record RouterSettings(
     }
 
     public RouterSettings withUsers(ClientUsers newUsers) {
-        return new RouterSettings(coordinatorAddresses, requestTimeoutMillis, orderedTimeoutMillis, newUsers, isFaultInjectionEnabled, arePlainIncrementsAllowed, maxRequestCount, maxReadsPerNode, arePrimaryReadsPreferred);
+        return new RouterSettings(
+                coordinatorAddresses,
+                requestTimeoutMillis,
+                orderedTimeoutMillis,
+                newUsers,
+                isFaultInjectionEnabled,
+                arePlainIncrementsAllowed,
+                maxRequestCount,
+                maxReadsPerNode,
+                arePrimaryReadsPreferred);
     }
 
     public boolean hasOrderedTimeout() {

@@ -1,14 +1,14 @@
 package io.shardgate.router.server;
 
 import io.shardgate.router.diagnosis.ClientInfo;
-import java.util.List;
-import java.util.function.Predicate;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** The open client connections of all event loops. Thread-safe. */
 final class ClientRegistry {
@@ -68,8 +68,9 @@ final class ClientRegistry {
 
     /** Excludes {@link #replaceClient}, so that a migrating connection sees the mark on its new event loop. */
     synchronized int killClients(Predicate<ClientInfo> filter) {
-        List<RespChannelHandler> matches =
-                handlers.stream().filter(handler -> filter.test(handler.getInfo())).toList();
+        List<RespChannelHandler> matches = handlers.stream()
+                .filter(handler -> filter.test(handler.getInfo()))
+                .toList();
         matches.forEach(RespChannelHandler::requestKill);
         return matches.size();
     }

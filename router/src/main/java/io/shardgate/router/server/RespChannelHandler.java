@@ -1,8 +1,5 @@
 package io.shardgate.router.server;
 
-import io.shardgate.router.diagnosis.ClientInfo;
-import java.util.List;
-import io.netty.util.NetUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -14,14 +11,17 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelOutputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.util.NetUtil;
 import io.shardgate.router.Router;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
+import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;

@@ -33,7 +33,19 @@ class DiagnosisCommandsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SLOWLOG GET -2", "SLOWLOG GET x", "SLOWLOG TRIM", "HOTTAGS x", "HOTTAGS 1 2", "CLIENT KILL", "CLIENT KILL ID x", "CLIENT KILL AGE 1", "CLIENT KILL host:1", "CLIENT LIST ID"})
+    @ValueSource(
+            strings = {
+                "SLOWLOG GET -2",
+                "SLOWLOG GET x",
+                "SLOWLOG TRIM",
+                "HOTTAGS x",
+                "HOTTAGS 1 2",
+                "CLIENT KILL",
+                "CLIENT KILL ID x",
+                "CLIENT KILL AGE 1",
+                "CLIENT KILL host:1",
+                "CLIENT LIST ID"
+            })
     void refusesInvalidArguments(String command) {
         assertThat(client.sendCommands(command)).startsWith("-ERR ");
     }

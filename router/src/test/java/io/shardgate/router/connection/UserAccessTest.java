@@ -16,7 +16,8 @@ class UserAccessTest {
     private static final String WRITING_TXN = "TXN 2 GET b 3 SET b 1";
 
     private final ClientUsers users = new ClientUsers(List.of());
-    private final RouterFixture fixture = new RouterFixture(RouterSettings.createDefault(RouterFixture.COORDINATORS).withUsers(users));
+    private final RouterFixture fixture = new RouterFixture(
+            RouterSettings.createDefault(RouterFixture.COORDINATORS).withUsers(users));
     private final RecordingClient client = new RecordingClient(fixture.router);
 
     @BeforeEach
@@ -26,17 +27,30 @@ class UserAccessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SET b 1", "INCR b", "GETDEL b", "ERASETAG b", "CANCELREQUEST b id", "FAULT HOLDMAP ON", "SLOWLOG RESET", "CLIENT KILL ID 2", WRITING_TXN, "TXN 2 GET a 3 SET b 1",
-        "SESSION NEW REQID id " + WRITING_TXN, "MULTIPLEX,CALL 1 -1 0 id " + WRITING_TXN, "MULTI,GET b,SET b 1,EXEC"
-    })
+    @ValueSource(
+            strings = {
+                "SET b 1",
+                "INCR b",
+                "GETDEL b",
+                "ERASETAG b",
+                "CANCELREQUEST b id",
+                "FAULT HOLDMAP ON",
+                "SLOWLOG RESET",
+                "CLIENT KILL ID 2",
+                WRITING_TXN,
+                "TXN 2 GET a 3 SET b 1",
+                "SESSION NEW REQID id " + WRITING_TXN,
+                "MULTIPLEX,CALL 1 -1 0 id " + WRITING_TXN,
+                "MULTI,GET b,SET b 1,EXEC"
+            })
     void refusesEveryFormOfWriteFromAReadOnlyUser(String commands) {
         assertThat(client.sendCommands(commands.split(",", -1))).contains("-NOPERM User game is read-only");
         assertThat(fixture.takeRequests()).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GET b", "TXN 2 GET b", "SESSION NEW GET b", "MULTIPLEX,CALL 1 -1 0  GET b", "MULTI,GET b,EXEC"})
+    @ValueSource(
+            strings = {"GET b", "TXN 2 GET b", "SESSION NEW GET b", "MULTIPLEX,CALL 1 -1 0  GET b", "MULTI,GET b,EXEC"})
     void forwardsEveryFormOfRead(String commands) {
         client.sendCommands(commands.split(",", -1));
         assertThat(fixture.takeRequests()).hasSize(1);
@@ -54,7 +68,8 @@ class UserAccessTest {
     @Test
     void keepsAConnectionWhosePasswordIsRemoved() {
         defineUser(false, "third");
-        assertThat(client.sendCommands("AUTH game second", "AUTH third", "PING")).matches("(-WRONGPASS .*\r\n){2}\\+PONG\r\n");
+        assertThat(client.sendCommands("AUTH game second", "AUTH third", "PING"))
+                .matches("(-WRONGPASS .*\r\n){2}\\+PONG\r\n");
         assertThat(client.sendCommands("RESET", "PING")).contains("-NOAUTH");
         assertThat(client.sendCommands("HELLO 3 AUTH game third")).startsWith("%7");
     }

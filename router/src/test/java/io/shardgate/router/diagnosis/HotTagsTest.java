@@ -25,7 +25,9 @@ class HotTagsTest {
         addRead("tag", 1);
         assertThat(hotTags.createReport(2).durationNanos()).isEqualTo(HotTags.WINDOW_NANOS + 2);
         assertThat(hotTags.createReport(2).loads()).map(TagLoad::readCount).containsExactly(2L);
-        assertThat(hotTags.createReport(HotTags.WINDOW_NANOS).loads()).map(TagLoad::readCount).containsExactly(1L);
+        assertThat(hotTags.createReport(HotTags.WINDOW_NANOS).loads())
+                .map(TagLoad::readCount)
+                .containsExactly(1L);
         addRead("tag", HotTags.WINDOW_NANOS);
         assertThat(hotTags.createReport(3 * HotTags.WINDOW_NANOS).loads()).isEmpty();
     }
