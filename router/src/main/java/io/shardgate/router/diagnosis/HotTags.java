@@ -30,7 +30,7 @@ public final class HotTags {
         }
     }
 
-    /** @param loads the busiest first */
+    /** The counts of the last {@code durationNanos}, with the busiest tag first. */
     public record Report(long durationNanos, List<TagLoad> loads) {}
 
     private static final Comparator<TagLoad> BUSIEST_FIRST =

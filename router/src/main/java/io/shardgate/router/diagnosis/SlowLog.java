@@ -15,6 +15,8 @@ public final class SlowLog {
     static final int MAX_ENTRY_COUNT = 128;
 
     /**
+     * A request that took at least {@link #MIN_DURATION_NANOS}.
+     *
      * @param key the first key, or null for a scan
      * @param routerNanos the time until the last send to a storage node, which includes earlier sends
      * @param storageNanos the time after that send
