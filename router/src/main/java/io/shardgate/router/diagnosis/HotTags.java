@@ -16,6 +16,8 @@ public final class HotTags {
     static final long WINDOW_NANOS = SECONDS.toNanos(5);
 
     /**
+     * The estimated requests of one hash tag.
+     *
      * @param tag the bytes of the hash tag, as ISO 8859-1
      * @param client the sender of the last sample
      */
