@@ -15,10 +15,13 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
+# A mutant that only changes the outcome of a known bug's test is not caught.
+EXPECTED_FAILURE_TAG = "expected-failure"
 SCRIPTED_TESTS = [
     "FailoverRuleTest",
     "MoveRuleTest",
@@ -102,7 +105,7 @@ def build_checkout(checkout: Path) -> str:
 
 def compile_mutant(checkout: Path, class_path: str, mutant: Mutant) -> str:
     """Returns a class path on which the mutated classes precede the original ones."""
-    output_directory = checkout / "mutants" / mutant.name
+    output_directory = checkout.parent / "mutants" / mutant.name
     output_directory.mkdir(parents=True)
     for path, source in compute_mutated_sources(checkout, mutant).items():
         (output_directory / path.name).write_text(source)
@@ -128,20 +131,21 @@ def find_failing_seed(checkout: Path, class_path: str, arguments: argparse.Names
     return f"seed {seed}: {invariant}"
 
 
-def find_failing_test(checkout: Path, class_path: str) -> str | None:
-    options = [f"--select-class=io.shardgate.simulator.{name}" for name in SCRIPTED_TESTS]
-    options += ["--fail-fast", "--fail-if-no-tests", "--details=summary"]
+def find_failing_test(checkout: Path, class_path: str, class_names: list[str]) -> str | None:
+    """Runs the simulator's tests with the simple names `class_names` until one fails."""
+    options = ["--select-package=io.shardgate.simulator", f"--include-classname=.*[.]({'|'.join(class_names)})"]
+    options += [f"--exclude-tag={EXPECTED_FAILURE_TAG}", "--fail-fast", "--fail-if-no-tests", "--details=summary"]
     result = run_java(checkout, class_path, ["org.junit.platform.console.ConsoleLauncher", "execute", *options])
     if result.returncode == 0:
         return None
-    failure = re.search(r"className = 'io\.shardgate\.simulator\.(\w+)', methodName = '(\w+)'", result.stdout)
+    failure = re.search(r"className = 'io\.shardgate\.[\w.]+\.(\w+)', methodName = '(\w+)'", result.stdout)
     if failure is None:
-        raise ToolError(f"the scripted tests did not finish:\n{result.stdout}")
+        raise ToolError(f"{class_names} did not finish:\n{result.stdout}")
     return f"`{failure[1]}.{failure[2]}`"
 
 
 def find_failure(checkout: Path, class_path: str, arguments: argparse.Namespace) -> str | None:
-    return find_failing_seed(checkout, class_path, arguments) or find_failing_test(checkout, class_path)
+    return find_failing_seed(checkout, class_path, arguments) or find_failing_test(checkout, class_path, SCRIPTED_TESTS)
 
 
 def find_failing_maven_test(checkout: Path, tests: list[str]) -> str | None:
@@ -149,8 +153,7 @@ def find_failing_maven_test(checkout: Path, tests: list[str]) -> str | None:
     modules = ",".join(sorted({test.split(".")[0] for test in tests}))
     class_names = ",".join(sorted({test.split(".")[1] for test in tests}))
     options = ["--batch-mode", "--quiet", "-Dquick", "-Dsurefire.skipAfterFailureCount=1", f"-Dtest={class_names}"]
-    # A mutant that only changes the outcome of a known bug's test is not caught.
-    options.append("-DexcludedGroups=expected-failure")
+    options.append(f"-DexcludedGroups={EXPECTED_FAILURE_TAG}")
     result = run_jdk_command(checkout, ["mvn", *options, f"--projects={modules}", "--also-make", "test"])
     if result.returncode == 0:
         return None
@@ -163,6 +166,9 @@ def find_failing_maven_test(checkout: Path, tests: list[str]) -> str | None:
 def find_mutant_failure(checkout: Path, class_path: str, mutant: Mutant, arguments: argparse.Namespace) -> str | None:
     if not mutant.tests:
         return find_failure(checkout, compile_mutant(checkout, class_path, mutant), arguments)
+    if all(test.startswith("simulator.") for test in mutant.tests):
+        class_names = [test.split(".")[1] for test in mutant.tests]
+        return find_failing_test(checkout, compile_mutant(checkout, class_path, mutant), class_names)
     with tempfile.TemporaryDirectory(dir=checkout.parent) as directory:
         mutated_checkout = shutil.copytree(checkout, Path(directory) / "checkout")
         for path, source in compute_mutated_sources(mutated_checkout, mutant).items():
@@ -180,10 +186,16 @@ def run_mutants(checkout: Path, mutants: list[Mutant], arguments: argparse.Names
         raise ToolError(f"the unmodified code fails: {failure}")
     print("| Mutant | Removed rule | Caught by |\n|---|---|---|", flush=True)
     is_every_mutant_caught = True
-    for mutant in mutants:
-        failure = find_mutant_failure(checkout, class_path, mutant, arguments)
-        is_every_mutant_caught &= failure is not None
-        print(f"| {mutant.name} | {mutant.rule} | {failure or 'NOT CAUGHT'} |", flush=True)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = [executor.submit(find_mutant_failure, checkout, class_path, mutant, arguments) for mutant in mutants]
+        for mutant, result in zip(mutants, results, strict=True):
+            try:
+                failure = result.result()
+            except ToolError as error:
+                print(f"mutate.py: {mutant.name}: {error}", file=sys.stderr)
+                failure = None
+            is_every_mutant_caught &= failure is not None
+            print(f"| {mutant.name} | {mutant.rule} | {failure or 'NOT CAUGHT'} |", flush=True)
     return is_every_mutant_caught
 
 
@@ -192,6 +204,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("names", nargs="*", help="the mutants to run (default: all)")
     parser.add_argument("--seeds", type=int, default=1000, help="seeds before the scripted tests (default: 1000)")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="simulator threads (default: all cores)")
+    parser.add_argument("--jobs", type=int, default=1, help="mutants that run at once (default: 1)")
     parser.add_argument("--check", action="store_true", help="only check that each edit still matches the code")
     return parser.parse_args()
 

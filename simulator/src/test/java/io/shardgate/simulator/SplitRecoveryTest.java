@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.check.ConvergenceChecker;
@@ -100,6 +101,23 @@ class SplitRecoveryTest extends SplitFixture {
         assertThat(readKey(lostToken, UPPER_KEY).toString()).startsWith("-BADTOKEN");
         scenario.completeSplit(0);
         assertThat(readKey(lostToken, UPPER_KEY).toString()).startsWith("-BADTOKEN");
+    }
+
+    @Test
+    void cloneThatIsAheadOfTheSavedStateReplacesItsLostParent() {
+        Predicate<Envelope> isSwitchRequest =
+                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
+        incrementKey("NEW", UPPER_KEY);
+        scenario.network.dropMessages(isSwitchRequest);
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
+        scenario.runUntilSent(isSwitchRequest);
+        String token = incrementKey("NEW", UPPER_KEY);
+
+        survivor.cutPower();
+        survivor.getImage().deleteStore(new StoreId(0, 0));
+        recoverFrom(survivor, () -> {});
+
+        assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("2");
     }
 
     /** The survivor prepares the split, and then receives neither the writes of {@code lostWrites} nor any later entry. */

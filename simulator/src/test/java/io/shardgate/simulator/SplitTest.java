@@ -93,6 +93,21 @@ class SplitTest extends SplitFixture {
                 .isInstanceOf(DataMessage.DataRefusal.class);
     }
 
+    @Test
+    void readThatFollowsASplitDropsTheFloorOfTheParent() {
+        RouterHost staleRouter = scenario.cluster.getRouters().getLast();
+        staleRouter.getRouter().setIgnoringMapUpdates(true);
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.completeSplit(0);
+        // A scan of the other child on another event loop has this effect.
+        staleRouter.getRouter().getSequenceFloors().raiseShardFloor(LOWER_ID, Long.MAX_VALUE / 2);
+
+        Reply reply = scenario.awaitResult(callback ->
+                RouterConnection.sendSingleCommand(staleRouter, List.of("SESSION", token, "GET", UPPER_KEY), callback));
+
+        assertThat(reply.getElement(1).getText()).isEqualTo("1");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void watchOfManyKeysFailsOnlyAfterAChange(boolean isChanged) {

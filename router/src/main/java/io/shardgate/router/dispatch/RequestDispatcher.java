@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -429,7 +430,8 @@ public final class RequestDispatcher {
                 shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()),
                 request.requestId,
                 shardRequest.command().arguments(),
-                shardRequest.floorSequence(),
+                // The floor of a split shard may be a sequence of another child. The fresh read covers it.
+                request.shardId == shardRequest.shardId() ? shardRequest.floorSequence() : NO_SEQUENCE,
                 request.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
                 request.needsStallCheck(),
                 request.flowId,

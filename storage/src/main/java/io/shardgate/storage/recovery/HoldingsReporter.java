@@ -200,7 +200,9 @@ final class HoldingsReporter {
         boolean isClone = storeId.isClone()
                 && data.state().findShardOf(storeId) == null
                 && data.state().getCommitIndex() > 0;
-        if (data.state().getChildStores().isCopyOfParent(replica)) {
+        ShardState parent = isClone ? projection.findShard(ShardIds.getParentId(storeId.shardId())) : null;
+        long parentSequence = parent != null && parent.getPhase().hasStore() ? parent.getSequence() : 0;
+        if (data.state().getChildStores().isCopyOfParent(replica, parentSequence)) {
             return new StoreView(
                     ShardIds.getParentId(storeId.shardId()),
                     StoreView.RELATED_STORE_MOVE_ID,

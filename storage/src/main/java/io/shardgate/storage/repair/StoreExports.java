@@ -109,11 +109,16 @@ final class StoreExports {
         int parentId = ShardIds.getParentId(request.shardId());
         return data.replicas().listReplicas().stream()
                 .filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)
-                        || (data.state().getChildStores().isCopyOfParent(other)
+                        || (data.state().getChildStores().isCopyOfParent(other, isParentRequested(request, other) ? request.minSequence() : 0)
                                 && ShardIds.containsShard(
                                         ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
                 .max(Comparator.comparingLong(ShardReplica::getCommittedSequence))
                 .orElse(null);
+    }
+
+    /** The coordinator then asks for a sequence that this member has reported for the parent. */
+    private static boolean isParentRequested(StoreRequest request, ShardReplica clone) {
+        return ShardIds.getParentId(clone.getStoreId().shardId()) == request.shardId();
     }
 
     /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */

@@ -52,14 +52,18 @@ public final class ChildStores {
         return cloning != null && isCloning(storeIds.getFirst()) && cloning.isCurrent() && cloning.isReady();
     }
 
-    /** Returns whether {@code replica} is a clone whose split has not taken effect, so that it has only its parent's writes. */
-    public boolean isCopyOfParent(ShardReplica replica) {
+    /**
+     * Returns whether {@code replica} is a clone whose split has not taken effect, so that it has only its parent's writes.
+     *
+     * @param loggedSequence a sequence that the log gives the parent. After a restart, a clone can be ahead of the committed state
+     */
+    public boolean isCopyOfParent(ShardReplica replica, long loggedSequence) {
         ShardState parent = replica.getStoreId().isClone()
                 ? state.findShard(ShardIds.getParentId(replica.getStoreId().shardId()))
                 : null;
         return parent != null
                 && parent.getPhase().hasStore()
-                && replica.getCommittedSequence() <= parent.getSequence()
+                && replica.getCommittedSequence() <= Math.max(parent.getSequence(), loggedSequence)
                 && !parent.isSequenceSkipped(replica.getCommittedSequence());
     }
 
