@@ -9,6 +9,7 @@ import io.shardgate.backup.format.PointName;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.row.RowTables;
@@ -18,6 +19,7 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.log.ControlEntry;
 import java.io.IOException;
 import java.util.List;
@@ -91,6 +93,25 @@ class SplitTest extends SplitFixture {
         assertThat(scenario.awaitFirst(
                         scenario.sendProbe(follower, requests.getFirst().message())))
                 .isInstanceOf(DataMessage.DataRefusal.class);
+    }
+
+    @Test
+    void primaryWhoseSplitEntryWasDiscardedTakesWritesInItsNextTerm() {
+        StorageHost primary = scenario.getPrimary(0);
+        List<Envelope> splits = scenario.recordMessages(hasType(ControlEntry.Split.class));
+        Fault isolation = scenario.network.dropMessages(
+                Scenario.hasSender(primary).and(envelope -> !splits.isEmpty() || envelope.hasContent(ControlEntry.Split.class)));
+        scenario.network.dropMessages(hasType(ControlMessage.SplitRequest.class).and(_ -> !splits.isEmpty()));
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
+        scenario.awaitFirst(splits);
+        scenario.runUntil(() -> scenario.cluster.findPrimary(0) instanceof StorageHost next && !next.equals(primary));
+        isolation.endFault();
+        scenario.cluster.waitUntilHealthy();
+
+        scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, primary.getNodeId()), AdminResult.Done.class);
+
+        assertThat(fetchShardIds()).containsExactly(0);
+        assertThat(readKey(incrementKey("NEW", UPPER_KEY), UPPER_KEY).getElement(1).getText()).isEqualTo("1");
     }
 
     @Test

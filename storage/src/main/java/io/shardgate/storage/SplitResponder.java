@@ -23,11 +23,12 @@ record SplitResponder(NodeContext context, MemberData data, RoleManager roles) {
         if (shard == null || !shard.canSplit(request.route()) || state.getFormatLevel() < FormatLevels.SHARD_SPLITS) {
             return;
         }
-        String refusal = shard.isSplitAppended() ? "" : findRefusal(shard);
+        // The shard may still refer to a store that is closed for its replacement.
+        boolean isChangingStores = data.compactor().isSuspended() || state.isChangingStores();
+        String refusal = isChangingStores || shard.isSplitAppended() ? "" : findRefusal(shard);
         boolean isReady = refusal.isEmpty()
                 && !shard.hasDamagedMember()
-                && !data.compactor().isSuspended()
-                && !state.isChangingStores()
+                && !isChangingStores
                 && state.getChildStores().prepareSplit(shard);
         Primary primary = roles.findServingPrimary();
         if (isReady

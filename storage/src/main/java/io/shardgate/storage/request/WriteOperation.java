@@ -81,6 +81,9 @@ final class WriteOperation {
     private final StorageRequest call;
     private Phase phase = Phase.DISPATCHING;
     private int repetitionCount;
+    /** Whether another write held the lock when a result was ready. Without the lock, every later result could meet the same. */
+    private boolean hasDiscardedResult;
+
     private long nextChunkNanos;
     /** The set that lists this operation for as long as its logged chunks are in use. */
     private @Nullable Set<WriteOperation> chunkOwners;
@@ -109,6 +112,7 @@ final class WriteOperation {
     }
 
     void waitForLock(Lock lock) {
+        hasDiscardedResult |= phase == Phase.READY_TO_LOG;
         transitionTo(Phase.WAITING_FOR_LOCK);
         lock.addWaiter(context.node().environment(), call, this::dispatchAgain);
     }
@@ -140,7 +144,7 @@ final class WriteOperation {
         if (permit == null) {
             // The lookup of a request ID caches nothing for the hash tag's other writes, so those need not wait for it.
             // But the next transaction would lock a contended key during each such lookup.
-            Lock lock = miss == null || !miss.isRequestRecord() || call.wasBlocked
+            Lock lock = miss == null || !miss.isRequestRecord() || call.wasBlocked || hasDiscardedResult
                     ? context.locks().lockHashTag(call)
                     : null;
             waitForWorker(new Attempt(replica, time, miss, lock), SizeClass.findClass(call.requestBytes));

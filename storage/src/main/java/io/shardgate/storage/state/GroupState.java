@@ -200,6 +200,8 @@ public final class GroupState {
     /** Runs when the member stops being the primary. Damaged replicas are included, because they count such writes too. */
     public void discardUncommittedWrites() {
         for (ShardState shard : shards) {
+            // A Split that survives takes effect before this member serves again.
+            shard.isSplitAppended = false;
             if (shard.replica != null) {
                 shard.replica.discardUncommittedWrites();
             }
