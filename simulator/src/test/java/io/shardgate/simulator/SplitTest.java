@@ -112,6 +112,7 @@ class SplitTest extends SplitFixture {
 
         assertThat(fetchShardIds()).containsExactly(0);
         assertThat(readKey(incrementKey("NEW", UPPER_KEY), UPPER_KEY).getElement(1).getText()).isEqualTo("1");
+        assertThat(scenario.getPrimary(0)).isEqualTo(primary);
     }
 
     @Test
