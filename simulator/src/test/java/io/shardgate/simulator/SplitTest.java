@@ -99,8 +99,8 @@ class SplitTest extends SplitFixture {
     void primaryWhoseSplitEntryWasDiscardedTakesWritesInItsNextTerm() {
         StorageHost primary = scenario.getPrimary(0);
         List<Envelope> splits = scenario.recordMessages(hasType(ControlEntry.Split.class));
-        Fault isolation = scenario.network.dropMessages(
-                Scenario.hasSender(primary).and(envelope -> !splits.isEmpty() || envelope.hasContent(ControlEntry.Split.class)));
+        Fault isolation = scenario.network.dropMessages(Scenario.hasSender(primary)
+                .and(envelope -> !splits.isEmpty() || envelope.hasContent(ControlEntry.Split.class)));
         scenario.network.dropMessages(hasType(ControlMessage.SplitRequest.class).and(_ -> !splits.isEmpty()));
         scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
         scenario.awaitFirst(splits);
@@ -111,7 +111,10 @@ class SplitTest extends SplitFixture {
         scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, primary.getNodeId()), AdminResult.Done.class);
 
         assertThat(fetchShardIds()).containsExactly(0);
-        assertThat(readKey(incrementKey("NEW", UPPER_KEY), UPPER_KEY).getElement(1).getText()).isEqualTo("1");
+        assertThat(readKey(incrementKey("NEW", UPPER_KEY), UPPER_KEY)
+                        .getElement(1)
+                        .getText())
+                .isEqualTo("1");
         assertThat(scenario.getPrimary(0)).isEqualTo(primary);
     }
 

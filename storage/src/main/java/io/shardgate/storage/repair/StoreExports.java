@@ -109,7 +109,10 @@ final class StoreExports {
         int parentId = ShardIds.getParentId(request.shardId());
         return data.replicas().listReplicas().stream()
                 .filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)
-                        || (data.state().getChildStores().isCopyOfParent(other, isParentRequested(request, other) ? request.minSequence() : 0)
+                        || (data.state()
+                                        .getChildStores()
+                                        .isCopyOfParent(
+                                                other, isParentRequested(request, other) ? request.minSequence() : 0)
                                 && ShardIds.containsShard(
                                         ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
                 .max(Comparator.comparingLong(ShardReplica::getCommittedSequence))
