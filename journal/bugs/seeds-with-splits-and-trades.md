@@ -1,6 +1,6 @@
 # Failing seeds with splits and trades
 
-The 250 seeds of the test suite, and samples of 1,500, had hidden a failure rate of about 1 in 1,100: 18 of the seeds from 4100000 to 4119999
+The 250 seeds of the test suite, and samples of 1,500, had hidden a failure rate of about 1 in 1,200: 17 of the seeds from 4100000 to 4119999
 failed at commit 79e956b2. The run took 9 minutes on 10 threads, so there was no reason to have run fewer.
 
 | Seeds | Cause | Fix |

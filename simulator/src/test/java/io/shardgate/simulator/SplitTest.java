@@ -104,7 +104,7 @@ class SplitTest extends SplitFixture {
         scenario.network.dropMessages(hasType(ControlMessage.SplitRequest.class).and(_ -> !splits.isEmpty()));
         scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
         scenario.awaitFirst(splits);
-        scenario.runUntil(() -> scenario.cluster.findPrimary(0) instanceof StorageHost next && !next.equals(primary));
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream().anyMatch(host -> !host.equals(primary) && host.getStatus().isServing()));
         isolation.endFault();
         scenario.cluster.waitUntilHealthy();
 
