@@ -104,7 +104,8 @@ class SplitTest extends SplitFixture {
         scenario.network.dropMessages(hasType(ControlMessage.SplitRequest.class).and(_ -> !splits.isEmpty()));
         scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
         scenario.awaitFirst(splits);
-        scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream().anyMatch(host -> !host.equals(primary) && host.getStatus().isServing()));
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream()
+                .anyMatch(host -> !host.equals(primary) && host.getStatus().isServing()));
         isolation.endFault();
         scenario.cluster.waitUntilHealthy();
 
