@@ -6,7 +6,7 @@ Release 0.2.0 inferred an operator's choice of a store from disk IDs: three equa
 the same, so the loss of two disks made a shard serve rows that nobody had chosen. The runbook also needed two whole rebuilds and two switchovers for one shard, and
 the operator had to read a log line to learn which store a rebuild had copied.
 
-The inference had needed five fixes, which begin with [a spare that decided a dispute](replacement-ends-dispute.md).
+The inference had needed five fixes, which begin with [a spare that decided a dispute](bugs/replacement-ends-dispute.md).
 
 ## Options
 

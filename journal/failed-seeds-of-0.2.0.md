@@ -15,7 +15,7 @@ the new stores: the old digests differed, and the new stores were copies, which 
 
 A member now abandons a scrub when its shard gets another store. The primary's check suffices, because the `Activate` of the new store is logged only after its `MoveInPrepare` has committed.
 
-The checker had met this schedule before, and was [changed to accept it](simulator-excused-disputes-and-full-volumes.md) when the former stores justified a dispute. That was a wrong guess: the dispute was of other stores.
+The checker had met this schedule before, and was [changed to accept it](bugs/simulator-excused-disputes-and-full-volumes.md) when the former stores justified a dispute. That was a wrong guess: the dispute was of other stores.
 
 ## A report of a full volume followed the end of its limit
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[One old disk beside old coordinator disks](router-detects-old-metadata.md) lost a write in two ways. In both, a later term had committed on that disk and on a member that is down.
+[One old disk beside old coordinator disks](bugs/router-detects-old-metadata.md) lost a write in two ways. In both, a later term had committed on that disk and on a member that is down.
 
 - The coordinator trusted its stored appointment, and appointed the member that had missed the later term.
 - It granted the old disk its stored term. A deposed primary then verified that disk and committed again, without any appointment.

@@ -744,7 +744,7 @@ depending on that. A `*` marks a commit of the branch before its rebase. "Early 
 | `recovery`, 6 shards, 3 forced recoveries | 1607 | 120b07a5 | 2 | 100,719 | 52 | Passed |
 | `damage`, 6 shards | 1616 | 120b07a5 | 3 | 122,251 | 32 | **19 early errors** |
 
-No history of this table has a lost or repeated write or a wrong read. These runs of 4 or 20 s had no fault, and served to trace [the early errors](errors-in-new-processes.md):
+No history of this table has a lost or repeated write or a wrong read. These runs of 4 or 20 s had no fault, and served to trace [the early errors](bugs/errors-in-new-processes.md):
 
 | Commit | Cores | Early errors of each run |
 |---|---|---|
@@ -758,7 +758,7 @@ No history of this table has a lost or repeated write or a wrong read. These run
 ### Findings
 
 1. **A node hung for 60 s while it closed its stores on a full volume**, and then exited. The former driver hid that by restarting each filled node. 306cd26e addresses it.
-2. **Empty coordinators cannot rebuild a group whose primary is gone for good.** That is [by design](rebuild-beside-a-lost-disk.md), so the driver now follows the runbook there.
+2. **Empty coordinators cannot rebuild a group whose primary is gone for good.** That is [by design](bugs/rebuild-beside-a-lost-disk.md), so the driver now follows the runbook there.
    No later run reached that forced recovery.
 3. **One flipped bit in a follower's state file, and then a restart of all three members, left the group without a primary.** The follower became blank before any exclusion, which is a
    documented limit. The driver still produces that combination, and fails on it.

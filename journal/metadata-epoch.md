@@ -3,7 +3,7 @@
 ## Problem
 
 A coordinator lists a rebuilt disk only after two listed disks have reported, because its metadata may be old. Each election forgot those reports, so
-[one host's crash during a rebuild](host-crash-during-a-rebuild.md) stopped the group. Two attempts stored the reports for later coordinators, and both lost writes: old metadata brought old reports back.
+[one host's crash during a rebuild](bugs/host-crash-during-a-rebuild.md) stopped the group. Two attempts stored the reports for later coordinators, and both lost writes: old metadata brought old reports back.
 
 ## Argument
 

@@ -51,7 +51,7 @@ test of a cluster without pools passed; 15 of the first 62 tests with pools fail
 
 Two proposals for one index can exist only after lost metadata; the later one wins. A wrong winner needs a delayed message of the lost
 coordinators, a clock that went back, a second loss of the metadata and a stopped group that holds only the new pool. That group's members are
-then refused, with their data intact. [delayed-pool-proposal.md](delayed-pool-proposal.md) closes that. After a restore from a backup that lacks a pool, routers and clients must restart.
+then refused, with their data intact. [delayed-pool-proposal.md](bugs/delayed-pool-proposal.md) closes that. After a restore from a backup that lacks a pool, routers and clients must restart.
 
 ## Speed without pools
 

@@ -4,7 +4,7 @@ Recorded by an [independent check](independent-check.md): a client that ignored 
 42 of 100 reads.
 
 **Fixed within one router.** The read floors covered only connections of the same event loop that had already completed a command. The whole process
-now [shares them](migration-copies-floors.md), and they apply from a connection's first command, so any connection of a pool is covered.
+now [shares them](bugs/migration-copies-floors.md), and they apply from a connection's first command, so any connection of a pool is covered.
 Test: `PipelineOrderTest.addsAFloorToAReadOfAnotherConnectionAfterASessionError`.
 
 **Fixed across routers.** This was first recorded as impossible, because the error would have to wait for a lagging follower to catch up. But the follower

@@ -18,7 +18,7 @@ A needless replacement copies 188 GB in the target fleet, and uses up a spare. E
 | Situation | Rule |
 |---|---|
 | Only the coordinator cannot reach the member | The primary must have excluded it from the commit set |
-| The coordinator was paused or is new | Downtime is counted in its own ticks, from its election. A stored sum [limits the effect of repeated elections](elections-postpone-a-replacement.md). |
+| The coordinator was paused or is new | Downtime is counted in its own ticks, from its election. A stored sum [limits the effect of repeated elections](bugs/elections-postpone-a-replacement.md). |
 | A zone is lost: 64 members, and a few spares | No replacement. The count starts again afterwards, because hosts return at different times. |
 | A node was started for `group add` | A spare must have run for a minute. A `--spare` option was rejected: a forgotten one is noticed only in an outage. |
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Every reachable disk that knew of a write returns to an earlier state. See journal/blank-member-votes.md. */
+/** Every reachable disk that knew of a write returns to an earlier state. See journal/bugs/blank-member-votes.md. */
 class UndetectedOldDisksTest {
     private final Scenario scenario = new Scenario(1, 1);
     private final StorageHost primary = scenario.getPrimary(0);

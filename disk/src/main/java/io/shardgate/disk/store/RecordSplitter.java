@@ -15,7 +15,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * Stores a large request record as a header and parts. RocksDB copies a value several times in a flush, and a compaction holds
- * one value of each input file (journal/processes-above-their-memory.md). Readers of the store see one row. Thread-safe.
+ * one value of each input file (journal/bugs/processes-above-their-memory.md). Readers of the store see one row. Thread-safe.
  */
 final class RecordSplitter {
     static final int PART_BYTES = 128 << 10;

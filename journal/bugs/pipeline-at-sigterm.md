@@ -11,4 +11,4 @@ A model tester pointed out that one command for a paused group could still outla
 
 **Test.** `SlowPipelineTest.terminatedRouterAnswersTheCommandsThatItHasReceived`.
 
-**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).
+**Replaced** in 0.3.0; see [ordered commands wait](../ordered-commands-wait.md).

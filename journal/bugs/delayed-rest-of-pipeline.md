@@ -1,6 +1,6 @@
 # The delayed rest of a pipeline
 
-Recorded with the work on [stock clients](stock-clients.md): commands that the network delays until an error has been sent escape the refusals, so an
+Recorded with the work on [stock clients](../stock-clients.md): commands that the network delays until an error has been sent escape the refusals, so an
 unlock can run behind a refused save.
 
 **Fixed before the error is written.** New input ended the refusals even while the router's own `TRYAGAIN`, such as that for a discarded request,
@@ -19,4 +19,4 @@ until such a retry. The first attempt demanded equal arguments, and refused a cl
 which has read the error. The manual promises that this one runs, and a deletion after `NOSPACE` relies on it. The same holds for any connection after
 any fixed period. `doesNotUnlockIfTheNetworkDelaysTheUnlockUntilTheRefusalIsWritten` shows it, and is expected to fail.
 
-**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).
+**Replaced** in 0.3.0; see [ordered commands wait](../ordered-commands-wait.md).

@@ -11,4 +11,4 @@ After the leading `TRYAGAIN` it resent all three, and returned an empty mail wit
 
 **Test.** `PipelineFailureTest.doesNotBeginWithTryAgainIfAResentReadWouldSeeALaterWrite`.
 
-**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).
+**Replaced** in 0.3.0; see [ordered commands wait](../ordered-commands-wait.md).

@@ -31,4 +31,4 @@ and retries on one slot stays refused for longer.
 **Tests.** `PipelineFailureTest.doesNotRunARetryBehindARefusedSaveOfItsOwnPipeline`, `doesNotUnlockBehindTheRefusedRetriesOfALongPipeline`, and
 `RefusalTest.refusesARetryThatWasReceivedBeforeTheErrorOfALaterWrite`, which had demanded the opposite.
 
-**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).
+**Replaced** in 0.3.0; see [ordered commands wait](../ordered-commands-wait.md).

@@ -7,7 +7,7 @@ three members after 60 s. After its repetition, each quarantined its intact stor
 20 ms old. A scan's visitor, which is the command's own code, also counted as part of the read.
 
 **Fix.** A store is marked only if one call of it has lasted 30 s, half of the watchdog's timeout. Each step of a scan is one call, and the
-visitor runs between calls. [Progress reports](command-time-and-memory.md) keep such a command from reaching the watchdog at all.
+visitor runs between calls. [Progress reports](../command-time-and-memory.md) keep such a command from reaching the watchdog at all.
 
 **Cost.** Two map operations and one clock reading for each scanned row. A store that is slow, but whose calls return, is not repaired.
 

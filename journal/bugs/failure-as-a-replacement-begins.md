@@ -7,7 +7,7 @@
 **Cause.** A returning process begins a new, unverified incarnation, and no log excludes its position yet. That leaves one verified log.
 
 **Failed attempt.** Commit d6101565 let the process keep its incarnation if the lists showed that the replacement had had no effect. With old metadata, a script then lost a write,
-so it is reverted. [Continuity records](continuity-record.md) have since closed the bug.
+so it is reverted. [Continuity records](../continuity-record.md) have since closed the bug.
 
 **Left to try.** Keep the incarnation only if the coordinator that made the replacement undoes it before any appointment, and remember that only in memory. That passed the
 tests below and 2,000 seeds, but had no independent check. It does not help if that coordinator fails too.

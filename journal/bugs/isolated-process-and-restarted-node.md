@@ -1,6 +1,6 @@
 # A process that no coordinator reaches cannot connect to a restarted node
 
-**Open.** It is the cost of the handshake in [restored-copies.md](restored-copies.md).
+**Open.** It is the cost of the handshake in [restored-copies.md](../restored-copies.md).
 
 **Symptom.** A process is cut off from all coordinators, each of them restarts, and so does a storage node. The node refuses that process with
 `no coordinator in common` until the process reaches any coordinator.

@@ -1,6 +1,6 @@
 # Late writes that no stall check saw
 
-Recorded by an [independent check](independent-check.md): a closed connection's write overwrote a newer value after a router's pause of 0.1 to 0.3 s.
+Recorded by an [independent check](../independent-check.md): a closed connection's write overwrote a newer value after a router's pause of 0.1 to 0.3 s.
 The journal also admitted network delay, and a router's stall between a send and its flush.
 
 ## Fixed: a sudden delay between router and node

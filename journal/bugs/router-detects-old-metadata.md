@@ -21,4 +21,4 @@ member's reply would stop that group, and leave the same loss with the primary o
 **Test.** `OldMetadataWitnessTest`.
 
 An independent review by a model refuted that the case without a router and without a continuity record is undetectable. Coordinators with their own records see that their metadata was rolled back, but only start a new epoch, and
-still trust the stored appointed term. [Group confirmation](group-confirmation.md) fixes that case.
+still trust the stored appointed term. [Group confirmation](../group-confirmation.md) fixes that case.

@@ -1,6 +1,6 @@
 # One damaged file at a power loss needs a forced recovery
 
-**Found by** the independent check, with `--faults damage --seed 1606 --shards 6`. [Continuity records](continuity-record.md) and a second copy of each state file have since closed it.
+**Found by** the independent check, with `--faults damage --seed 1606 --shards 6`. [Continuity records](../continuity-record.md) and a second copy of each state file have since closed it.
 
 **Symptom.** One bit of a follower's `lineage` file was flipped, and all three members restarted. That member quarantined its files, and the group had no primary. Commit 48bf49c7 resumed.
 

@@ -1,6 +1,6 @@
 # Writes that a close leaves in the client's kernel
 
-Recorded by an [independent check](independent-check.md): of 100 pipelined writes of 40 KB, followed at once by a close, 8 ran.
+Recorded by an [independent check](../independent-check.md): of 100 pipelined writes of 40 KB, followed at once by a close, 8 ran.
 
 Five repetitions on real processes ran 8 to 12. At the close, the client's `TIOCOUTQ` showed that the router's kernel had acknowledged only 0 to 4 of
 them. The first reply reaches a closed socket, whose kernel resets the connection and discards the rest. The router never receives those bytes, and

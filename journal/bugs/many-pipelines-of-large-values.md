@@ -1,6 +1,6 @@
 # Many pipelines of large values get errors
 
-Recorded with the work on [stock clients](stock-clients.md): 50 connections with 100 pipelined writes of 100 KB each got errors instead of being slowed down.
+Recorded with the work on [stock clients](../stock-clients.md): 50 connections with 100 pipelined writes of 100 KB each got errors instead of being slowed down.
 
 **Measured again.** That case no longer fails: all 5,000 writes succeeded on a cluster with four busy cores. With 500 connections and 20 writes each, 2,043 of 10,000 failed.
 
@@ -16,4 +16,4 @@ its connection looks for a close after the stall.
 
 **Tests.** `BackpressureTest.slowsDownMorePipelinesOfLargeWritesThanAPrimaryAnswersInOneTimeout`, `answersAllWaitingLargeWritesOfASilentGroupWithinOneTimeout`.
 
-**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).
+**Replaced** in 0.3.0; see [ordered commands wait](../ordered-commands-wait.md).

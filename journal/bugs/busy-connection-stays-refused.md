@@ -24,4 +24,4 @@ overtake the last refused ones.
 
 **Tests.** `RefusalTest.runsARetryOnAConnectionThatAlwaysHasUnparsedInput`, `runsRetriesOnlyInTheirOrderWhileInputIsUnparsed`.
 
-**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).
+**Replaced** in 0.3.0; see [ordered commands wait](../ordered-commands-wait.md).

@@ -20,4 +20,4 @@ state 10 s after a commit, at the cost of one small file write. That bounds the 
 
 The first argument overlooked the routers. Their report proves a commit, but does not raise the commit floor, because a restore may have undone it. It costs a skippable field.
 
-`LostHistoryTest` has the fixed cases, and [unproven-log-tail.md](unproven-log-tail.md) continues with the last one.
+`LostHistoryTest` has the fixed cases, and [unproven-log-tail.md](../unproven-log-tail.md) continues with the last one.

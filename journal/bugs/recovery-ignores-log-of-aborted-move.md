@@ -14,4 +14,4 @@ The copy lacked the writes in its holder's log, which left a gap; a certain log 
 **Cost.** One pass over that node's log and one copy, only in this case. If the log has a gap, up to three members copy the store in vain.
 
 **Tests.** `RecoveryDuringMoveTest.logOfAnAbortedMoveContinuesAnEarlierStoreOfItsTarget` and `logOfAnAbortedMoveContinuesAStoreOfAThirdGroup`.
-[unproven-log-tail.md](unproven-log-tail.md) continues with the uncertain log.
+[unproven-log-tail.md](../unproven-log-tail.md) continues with the uncertain log.

@@ -5,7 +5,7 @@ closed. The write never ran.
 
 **Cause.** The stalled read was marked as failed, which refused every command behind it.
 
-**Fix.** A [stall](stall-covers-connection.md) refuses only plain writes. This has no cost. A write with an ID behind a *dropped write* on its slot
+**Fix.** A [stall](../stall-covers-connection.md) refuses only plain writes. This has no cost. A write with an ID behind a *dropped write* on its slot
 is still refused, because an unlock must not run after its save was dropped.
 
 **Test.** `StalledConnectionTest.runsWriteWithRequestIdBehindStalledRead`.

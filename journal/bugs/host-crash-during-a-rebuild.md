@@ -22,6 +22,6 @@ A new coordinator then trusted the two if they were still in that term. It ended
 The third is inherent. A forced recovery must proceed without either process, and afterwards neither they nor old metadata can know of it. Waiting for a router's report only makes safety
 depend on a timeout. The commit is reverted, and the bug is open. The protocol models have no coordinator with old member lists, so none checked the rule.
 
-A fix needs [a proof that the metadata is current](metadata-epoch.md), which came later. Running the coordinators on other hosts than the storage nodes makes this a double failure.
+A fix needs [a proof that the metadata is current](../metadata-epoch.md), which came later. Running the coordinators on other hosts than the storage nodes makes this a double failure.
 
 **Test.** `LostDiskTest.rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator`, an expected failure. `ReplacementOnOldMetadataTest` has the three regressions.

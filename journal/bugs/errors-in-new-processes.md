@@ -16,7 +16,7 @@ iteration, and up to eight late chunks follow each other at once.
 **Cost.** On a loop that is slow already, a small request can wait for 1 MiB of a large one instead of 256 KiB. The latency beside large writes was not measured again.
 
 **Remainder.** The first write of 15 MiB still needs about a second of a starved machine, so the limit stays in docs/promises.md. With all 12 servers on 4 cores of a busy host,
-it took 0.9 to 1.6 s after the fix, or never got a reply in two runs, against 1.6 and 1.9 s before; [the runs](independent-check.md#check-after-the-round-of-fixes) vary more with the host's load than with the commit.
+it took 0.9 to 1.6 s after the fix, or never got a reply in two runs, against 1.6 and 1.9 s before; [the runs](../independent-check.md#check-after-the-round-of-fixes) vary more with the host's load than with the commit.
 The optimizing compilers used 1.0 to 1.7 of those cores. Three runs with their threads at nice 19 were not distinguishable from three without. A longer timeout for large
 requests would remove the errors, but would weaken the promise that a router answers within `--request-timeout`.
 

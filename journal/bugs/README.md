@@ -1,0 +1,269 @@
+# Bugs
+
+Each entry records one bug: how it was found, its cause, and the fixes that were tried. The open ones are in the [known issues](../../docs/known-issues.md).
+
+## Sessions and request IDs
+
+- [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
+- [A request ID with several `permanent:` prefixes](repeated-permanent-prefix.md)
+- [A write with a request ID behind a stalled read](request-id-write-behind-stalled-read.md)
+- [An error about an ID's time did not end in the suggested time](token-after-suggested-time.md)
+- [An undone token passed an uncommitted restart skip](token-passes-uncommitted-skip.md)
+
+## Pipelines and the router
+
+- [Replies that were still arriving ended a router](arriving-replies.md)
+- [A busy connection stayed refused after an outage](busy-connection-stays-refused.md)
+- [A connection that closed during its migration was never released](close-during-migration.md)
+- [Writes that a close leaves in the client's kernel](close-with-unsent-writes.md)
+- [A closed connection with unsent fragments stayed counted](closed-connection-with-fragments.md)
+- [A restarted router answered with errors](commands-before-the-first-map.md)
+- [The delayed rest of a pipeline](delayed-rest-of-pipeline.md)
+- [New processes answered with errors without any fault](errors-in-new-processes.md)
+- [One failed group filled a multiplexed connection](failed-group-fills-a-connection.md)
+- [A held write started after its deadline](held-write-deadline.md)
+- [A slot's hold ends between a retried save and its unlock](hold-ends-inside-a-retry.md)
+- [Late writes that no stall check saw](late-write-after-short-stall.md)
+- [Many pipelines of large values get errors](many-pipelines-of-large-values.md)
+- [The memory of requests below 16 KiB](memory-of-small-requests.md)
+- [Migrating connections ended a router](migration-copies-floors.md)
+- [Pipelined MGETs waited for one timeout after another](multi-slot-reads-in-outage.md)
+- [An oversized request got two replies](oversized-request-answered-twice.md)
+- [Pipelines of small MGETs were refused](parts-in-pipeline-window.md)
+- [SIGTERM cut a received pipeline](pipeline-at-sigterm.md)
+- [A queued large write hid a stall](queued-write-hides-a-stall.md)
+- [A client that did not read kept other clients' large reads refused](replies-of-an-inactive-client.md)
+- [Copies of a reply ended a router](reply-copies.md)
+- [A resent pipeline read the state after its own write](resent-read-before-write.md)
+- [Finished commands filled a router's heap](retained-last-command.md)
+- [A retried unlock overtook a refused save](retry-overtakes-refused-save.md)
+- [A refused save held no slot in a connection's second outage](second-outage-starts-no-hold.md)
+- [A slow write of a closed connection overwrote a newer value](slow-execution-of-a-closed-write.md)
+- [A slow reader was closed for reading nothing](slow-reader-is-closed.md)
+- [Connections that wait in the accept queue through a stall](stalled-accept-queue.md)
+- [Refusals without a shard map were not counted](uncounted-refusals-without-map.md)
+- [Unread replies ended a router](unread-replies-end-router.md)
+- [Writes behind slowly read replies overwrote newer values](writes-behind-a-slow-reader.md)
+- [Writes that waited for a slow write made other players' writes fail](writes-behind-a-slow-write.md)
+- [Writes behind unread replies overwrote newer values](writes-behind-unread-replies.md)
+- [Writes that were sent after a node's pause were dropped](writes-dropped-after-node-pause.md)
+- [Writes before a close were dropped without a stall](writes-dropped-without-stall.md)
+
+## Commands and trades
+
+- [A delayed first step reopened a finished trade](delayed-escrow.md)
+- [EXEC ran after a refused WATCH](exec-after-refused-watch.md)
+- [A failed WATCH was reported as a conflict](failed-watch-reported-as-conflict.md)
+- [Writes of another field made a large write fail](large-write-overtaken-on-another-field.md)
+- [A long write beside other players' writes](long-write-beside-other-writes.md)
+- [A session read behind a scan of all keys](read-behind-full-scan.md)
+- [An MGET of a million keys never succeeded](read-of-a-million-keys.md)
+- [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
+- [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
+- [A watch ignored a restart skip](watch-across-restart-skip.md)
+- [`WATCH` of a hash that one transaction creates and empties](watch-of-a-created-and-emptied-hash.md)
+
+## Client libraries
+
+- [A callback's exception ended the client's reconnections](callback-exception-stops-reconnection.md)
+- [A blocked callback during an outage deadlocked the client](client-blocked-expiry.md)
+- [With a wrong clock, a router's crash failed a write with `REQIDEXPIRED`](client-clock-offset.md)
+- [The client never reconnected after a shortage of descriptors](client-descriptor-shortage.md)
+- [The client never left routers that were cut off from the cluster](client-isolated-routers.md)
+- [A repetition from a callback overflowed the stack](client-nested-refusal.md)
+- [`close` returned before unsent calls had failed](close-before-unsent-calls-fail.md)
+- [The futures of waiting logins retain their replies](futures-retain-replies.md)
+- [The client alternated between two isolated routers](isolated-routers-replace-each-other.md)
+- [Waiting logins got only part of the spare capacity](login-backlog-spare-capacity.md)
+- [One unavailable group made a client's other logins fail](logins-behind-unavailable-group.md)
+- [One refused key blocked the other logins of its shard](one-refused-key-blocks-logins.md)
+- [`OVERLOADED` and `CLOSED` waited for the application's common pool](refusals-on-the-common-pool.md)
+- [The retry budget delayed the writes of a throttled shard](retry-budget-delays-throttled-writes.md)
+- [`scanKeys` refused its own cursor](scan-keys-cursor.md)
+- [A session failed once on each shard after `BADTOKEN`](session-after-badtoken.md)
+- [A small field's reads waited behind logins](small-field-behind-large-field.md)
+- [A purchase ran after `NotAppliedException`](temporary-refusal-outcome.md)
+- [`executeCommand` timed out only after every blocked callback](timeout-behind-blocked-callbacks.md)
+
+## Replication and failover
+
+- [A blank member's reply let a group resume without acknowledged writes](blank-member-votes.md)
+- [A member acknowledged writes after it had deleted its stores](commits-without-a-store.md)
+- [Repeated elections kept a spare from replacing a dead member](elections-postpone-a-replacement.md)
+- [One host's crash during a rebuild stopped a group's writes](host-crash-during-a-rebuild.md)
+- [A follower whose disk hung was never excluded](hung-follower-is-excluded.md)
+- [A primary with a hung disk was kept if a follower returned during the hang](hung-primary-beside-a-returned-follower.md)
+- [An isolated primary was never replaced beside a restarted follower](isolated-primary-beside-unverified-follower.md)
+- [A group stayed down after losing its primary during a rebuild, although the former member ran](primary-lost-during-a-rebuild.md)
+- [A primary that only its followers reached was never replaced](primary-that-only-followers-reach.md)
+- [A primary whose store applied nothing kept its role](primary-with-a-full-tail.md)
+- [A group waits if a follower restarts just as its primary is lost](restart-as-the-primary-is-lost.md)
+- [Two intact members got no primary after both restarted beside a dead one](restart-beside-an-excluded-member.md)
+- [A former member exited when it got its position back](returning-member-rejoins.md)
+- [A new primary with a slow disk was kept beside a restarted follower](slow-appointee.md)
+- [Slow syncs on both followers caused endless failovers](slow-followers-cause-no-failover.md)
+
+## Old disks and coordinators
+
+- [A deposed coordinator took a node from the elected one](deposed-coordinator-keeps-a-node.md)
+- [Old metadata and an empty disk let a deposed primary commit again](deposed-primary-gains-a-new-disk.md)
+- [A dry run bound empty coordinators to another cluster](dry-run-adopts-cluster.md)
+- [A coordinator rejoined 81 s after a partition had ended](election-after-long-partition.md)
+- [A suspended client's administrative command ran again](evicted-command-runs-again.md)
+- [A group that was cut off from only the elected coordinator had no failover](group-cut-off-from-the-elected-coordinator.md)
+- [Idle connections kept a coordinator out of the quorum](idle-quorum-connections.md)
+- [An elected coordinator that no storage node reached blocked all failovers](isolated-coordinator-resigns.md)
+- [A process that no coordinator reaches cannot connect to a restarted node](isolated-process-and-restarted-node.md)
+- [A primary without a coordinator did not exclude its blank follower](late-exclusion-of-a-blank-follower.md)
+- [A flipped bit in `learned-coordinators` kept a node from rejoining](learned-coordinators-checksum.md)
+- [Old metadata removed a member's current disk from the list](list-version-issued-twice.md)
+- [A coordinator's crash during an appointment stopped a group with two intact members](lost-appointment.md)
+- [Empty coordinators never rebuilt a serving group that had lost a disk](rebuild-beside-a-lost-disk.md)
+- [Empty coordinators never rebuilt a group whose member was joining](rebuild-during-a-join.md)
+- [A refused clone displaced a running member](refused-clones.md)
+- [A repeated `--adopt-coordinators` deleted a coordinator's member list](repeated-adoption.md)
+- [Coordinators resigned without end](repeated-resignations.md)
+- [A replacement on old metadata got every member refused](replacement-on-old-metadata.md)
+- [Old metadata and one old disk got a stale member appointed](router-detects-old-metadata.md)
+- [The shards of a group that was lost with the coordinators stayed unavailable](shards-of-a-forgotten-group.md)
+- [Coordinators with syncs of 400 ms lost their quorum](slow-coordinator-syncs.md)
+- [Old metadata and a superseded spare revived a deposed primary](superseded-spare-revives-a-primary.md)
+- [A survey took an earlier reply for its own](survey-counts-an-earlier-reply.md)
+- [Three members on replaced disks were not told which disks to use](three-former-disks.md)
+- [A member on an old disk was verified while it lacked a store](verified-without-a-store.md)
+
+## Moves
+
+- [A move exhausted the descriptors of its target](copy-descriptors.md)
+- [A move aborted if the target reached only the source's primary](copy-from-the-last-sender.md)
+- [An export moved a shard to another region](export-changes-region.md)
+- [A failover waited for a lagging follower to copy all data](followers-keep-log-for-each-other.md)
+- [One failed link during a handoff stopped a shard](link-failure-during-handoff.md)
+- [Bursts of writes restarted a move's deadline](move-deadline-and-bursts.md)
+- [A move completed although a target member had died](move-to-a-degraded-group.md)
+- [Outliers alone lowered a copy's rate](outliers-lower-the-copy-rate.md)
+- [A copy from a second sender counted as no progress](progress-after-sender-change.md)
+- [A move's throttle made writes fail](throttle-fails-writes.md)
+- [Large values escaped a move's throttle](throttle-of-large-values.md)
+- [A move kept a sender that its target could not reach](unreachable-sender.md)
+
+## Growth and placement
+
+- [A delayed proposal replaced an accepted pool](delayed-pool-proposal.md)
+- [Each pipelined command waited for its own refresh of the pools](repeated-pool-refresh.md)
+- [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
+
+## Repair and forced recovery
+
+- [A disputed store was deleted after one bad block](damaged-disputed-store.md)
+- [One damaged file at a power loss needs a forced recovery](damaged-file-at-a-power-loss.md)
+- [A former owner deleted the only copy of an abandoned shard](deletion-after-abandonment.md)
+- [A dispute from a rolling upgrade outlasted its runbook](dispute-outlasts-its-runbook.md)
+- [A disputed shard waited for the scrubs of all other shards](dispute-waits-for-other-scrubs.md)
+- [Members served rows that a scrub had found to differ](disputed-shard-serves-wrong-rows.md)
+- [Two disputed shards stopped all other scrubs of their group](disputes-stop-other-scrubs.md)
+- [The preview of a recovery on empty coordinators was empty](empty-preview-on-empty-coordinators.md)
+- [A clean stop beside a dead follower needed a forced recovery](exclusion-across-terms.md)
+- [One failure at the start of a replacement needed a forced recovery](failure-as-a-replacement-begins.md)
+- [No command recovered the last of three hosts](lone-survivor-recovery.md)
+- [One lost disk together with damaged stores](lost-disk-and-stores.md)
+- [After an upgrade from 0.1.0, a move needed a second recovery](lost-handoff-of-format-1.md)
+- [Rebuilt coordinators forgot forced recoveries](lost-ranges-after-rebuild.md)
+- [A lost store directory ended a dispute](lost-store-ends-a-dispute.md)
+- [A move completed with the rows of an outvoted store](move-of-outvoted-checkpoint.md)
+- [A repair deleted the writes that a forced recovery had given up](quarantine-after-recovery.md)
+- [A quarantine took the space of its rebuild](quarantine-blocks-rebuild.md)
+- [A quarantine with a shard's only copy was called deletable](quarantine-verdicts.md)
+- [A rebuild copied the untrusted store](rebuild-copy-source.md)
+- [A forced recovery dropped the logged writes of a second moved shard](recovery-drops-logged-writes.md)
+- [A coordinator failover made a forced recovery keep less than it had shown](recovery-forgets-best-copy.md)
+- [A forced recovery ignored the copies of former members](recovery-ignores-former-members.md)
+- [A forced recovery ignored the log of an aborted move](recovery-ignores-log-of-aborted-move.md)
+- [A forced recovery ignored the log of a member that it did not choose](recovery-ignores-log-of-other-member.md)
+- [A forced recovery took a healthy group's shard](recovery-repeats-undone-moves.md)
+- [An abandoned member displaced a recovered group](recovery-reuses-term.md)
+- [A forced recovery without the appointments refused kept tokens](recovery-without-appointments.md)
+- [A rebuild started again while a peer stayed damaged](repeated-rebuild.md)
+- [A spare or a lost disk decided a dispute](replacement-ends-dispute.md)
+- [A returning member answered the token of an abandoned write](returning-member-serves-lost-writes.md)
+- [The rollback of one member decided a dispute](rollback-ends-dispute.md)
+- [A salvage refused a new shard](salvage-of-new-shard.md)
+- [The scrub could outvote the only correct store](scrub-of-copied-stores.md)
+- [A slow command is no evidence of damage](slow-command-is-no-damage.md)
+- [The Java client abandoned a slow upload](slow-upload-progress.md)
+- [A store that was no copy was counted as one](stale-record-of-a-copy.md)
+- [An upgrade reopened a resolved mismatch](upgrade-reopens-resolved-mismatch.md)
+
+## Backup and restore
+
+- [A directory from after the backup undid writes of the restored cluster](later-directories-after-restore.md)
+- [Empty coordinators gave shards to a group from after a restored backup](later-group-after-rebuild.md)
+- [Rebuilt coordinators chose the owner of an earlier restore](owner-after-two-restores.md)
+- [A pool that was added again after a restore reused key versions](recreated-pool-reuses-sequences.md)
+- [A later directory with a fast clock's term was appointed](restore-admits-fast-clock-directory.md)
+- [A declared restore kept a directory that the operator had not restored](restore-keeps-an-unrestored-directory.md)
+- [A restore reused key versions and accepted the tokens of lost writes](restore-reuses-sequences.md)
+- [A restore silently continued from a former owner's copy](restore-takes-outdated-copy.md)
+- [A declared restore took a store from a removed later group](restore-takes-store-of-later-group.md)
+- [One unrestored directory undid the writes of another group](unconfirmed-term-repairs-metadata.md)
+- [An undeclared restore at format level 2 reused key versions](undeclared-restore-at-level-2.md)
+- [A restore without `cluster restore` reused key versions](undeclared-restore.md)
+- [An undone copy with a higher skip displaced the restored owner](undone-history-with-later-skip.md)
+- [A watch across a restore](watch-across-restore.md)
+
+## Storage, disk space and memory
+
+- [`check-stop` counted a coordinator with a full volume](check-stop-full-coordinator.md)
+- [A shard with a large manifest could not leave full volumes](checkpoint-on-full-volume.md)
+- [A node on a full volume hung while it closed its stores](close-deadlock-on-full-volume.md)
+- [A store never compacted again after a full volume](compaction-after-full-volume.md)
+- [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
+- [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
+- [No failover completes beside a follower that has stopped for lack of space](full-follower-blocks-failover.md)
+- [A full primary kept its role after disk stalls of its followers](full-primary-beside-unfit-followers.md)
+- [`HDEL` of many large values](hdel-of-large-values.md)
+- [The log depended on atomic block writes and on O_DIRECT](log-on-weak-devices.md)
+- [Moves freed nothing on a follower that had stopped for lack of space](moves-free-nothing-on-a-full-follower.md)
+- [Processes that exceed `--memory`](processes-above-their-memory.md)
+- [A follower deleted stores that it could not copy back](rebuild-on-full-volumes.md)
+- [A restart emptied a store that was the last copy](released-store-flush.md)
+- [Compactions gave away the reserve that deletions need](reserve-for-deletions.md)
+- [A second overflow of its volume ended a node](second-overflow-ends-node.md)
+- [A node on a full volume exited after a slow close](slow-close-on-full-volume.md)
+- [A node could not load its libraries on a full volume](start-on-full-volume.md)
+- [The fragments of a row that is not cached](unbounded-row-fragments.md)
+- [One undeletable file kept others in the trash](undeletable-trash.md)
+- [The first start after an upgrade failed on a full volume](upgrade-on-full-volume.md)
+- [A clock that stepped back stopped flushes](wall-clock-waits.md)
+- [The write limit of an unconverted hash](write-limit-of-an-unconverted-hash.md)
+- [Writes to a hash of millions of fields](writes-to-a-huge-hash.md)
+
+## Deployment and security
+
+- [`check-stop` counted a dead coordinator](check-stop-dead-coordinator.md)
+- [`node check-stop` permitted a stop that ended the writes](check-stop-ignores-full-member.md)
+- [`check-stop` counted dead coordinators of an external ZooKeeper](check-stop-with-external-zookeeper.md)
+- [A copy of a local cluster did not start after a coordinator had lost its disk](local-copy-keeps-ensemble.md)
+- [One coordinator's mistyped secret locked out the others](mistyped-secret-locks-out-coordinators.md)
+- [A new cluster stayed at format level 2](new-cluster-at-an-old-level.md)
+- [The membership probe had no TLS](probe-tls.md)
+- [`status` said `ready` while a group could not commit](ready-without-quorum.md)
+- [A new cluster secret locked the coordinators out of an existing ZooKeeper](secret-change-with-external-zookeeper.md)
+- [A router accepted a wrong password under an uninstalled locale](secret-variable-locale.md)
+- [One host's scrapes delayed `/ready`](shared-scrapes.md)
+- [A cluster with Ed25519 or P-521 keys never served](tls-key-types.md)
+- [Thousands of incomplete requests ended a process without any secret](unauthenticated-connection-count.md)
+- [A client without a secret ended a coordinator](zookeeper-client-port.md)
+- [One peer could fill a coordinator's log](zookeeper-log-flood.md)
+
+## Tests
+
+- [The batcher's test timed out on a busy machine](batcher-test-timeout.md)
+- [The convergence check trusted the reported mismatches](convergence-of-disputed-stores.md)
+- [A router test timed out on a slow host](fake-node-without-route-replies.md)
+- [The test of the memtables' limit depended on the speed of a flush](memtable-test-bound.md)
+- [Failing seeds with splits and trades](seeds-with-splits-and-trades.md)
+- [The simulator excused disputes and refusals that no fault justified](simulator-excused-disputes-and-full-volumes.md)
+- [A check required a log that a snapshot had replaced](snapshot-during-loss-of-two-disks.md)
+- [Several fault tests had become weaker](stricter-exclusion-checks.md)
+- [`IoErrorTest` failed on a loaded machine](untraced-reserve.md)
