@@ -43,12 +43,12 @@ An error such as `WRONGTYPE` reveals a sequence above the session's token, and e
 | Run | What happens | Needed outcome |
 |---|---|---|
 | A | Follower F is dead. Router 1 gets the error from the primary | Deliver it: a group tolerates one failed member |
-| B | The other members and router 1 are dead, and there was no error. Router 2 sends the token to F | Answer: a surviving member serves token reads |
-| C | A partition separates F and router 2 from the rest. The client gets the error, and sends its old token to router 2 | Withhold the error, or refuse the read |
+| B | The other members, the coordinators and router 1 are dead, and there was no error. Router 2 sends the token to F | Answer: a surviving member serves token reads |
+| C | A partition separates F and router 2 from the rest, including the coordinators. The client gets the error, and sends its old token to router 2 | Withhold the error, or refuse the read |
 
 Router 1 and its two members have the same input in A and C, so they deliver the error. Router 2 and F have the same input in B and C, so they answer. A lease
-would give up B, and make a promise depend on clocks. After a move, F is a member of the former owner. P2 holds in C, since the data is as new as the token that was sent.
-Members of the owner that router 1 reaches are [told first](session-read-after-error.md).
+would give up B, and make a promise depend on clocks. P2 holds in C, since the data is as new as the token that was sent.
+Every member with a store that router 1 reaches, also of a former owner or a move's target, is [told first](session-read-after-error.md).
 
 Valkey has no tokens to compare with.
 
@@ -56,4 +56,5 @@ Valkey has no tokens to compare with.
 
 ## Review
 
-A model that had not written these arguments tried to refute them. It accepted the first two. It refuted an earlier form of the third, which had only two runs. That case remains a known issue until this form has been reviewed.
+A model that had not written these arguments tried to refute them. It accepted the first two. It refuted an earlier form of the third, which had only two runs. A second review accepted this form for a member that router 1 cannot reach, if the coordinators are unreachable too.
+It refuted it for a reachable member of a former owner, which is now told.

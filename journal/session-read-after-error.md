@@ -15,9 +15,19 @@ Test: `ErrorSequenceTest.sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAno
 **Cost.** An error that ends in ` token=` takes one more round trip to the farthest member, or 300 ms once if a member has just fallen silent. `Ping` has
 a new field. A member of an earlier release answers without acting on it.
 
-**What remains.** A lagging member that this router cannot reach, but another can, is told nothing. Neither is a lagging member of another group that gives
-or receives the shard in a move. Waiting for an unreachable member would turn every failed guard into `TIMEOUT` while any one member is down, and without a
-lease no wait is long enough. `sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower` is expected to fail.
+**Fixed across moves.** A review found that a reachable member of a former owner, or of a move's target, was told nothing. The options for finding those members:
+
+| Option | Result |
+|---|---|
+| Announce to every group | 1,200 pings for each error with 400 groups. Once for each shard and generation, it is still 10 million for each new router with 8,192 shards. |
+| Log the former owners with the shard | A change of three stored records, and the list only grows |
+| Refuse token reads until the target has activated | Covers only the target, and delays reads in every move |
+| **Each node reports its stores with its confirmation** (`ForeignStores`) | Chosen; the others were only estimated. A router asks a former owner until its store is gone, and every node once after it has missed a generation or found a new node. The owner's members name a move's target and a newer route, which costs a second round. |
+
+An error of a transaction announces the sequence of each participant too. Tests: `ErrorSequenceMoveTest`, `TradeErrorTest`.
+
+**What remains.** A lagging member that this router cannot reach, but another can, is told nothing. Waiting for it would turn every failed guard into `TIMEOUT` while any
+one member is down, and without a lease no wait is long enough. This is a limit, tested by `raisedTokenExcludesAFollowerThatTheFirstRouterDoesNotReach`.
 
 **Deleted and restored.** The change to [commands that wait](ordered-commands-wait.md) deleted the announcement. That made any lagging follower enough for an older read, so it is back.
 [The remainder](limits-of-the-redis-protocol.md#a-session-discards-the-token-of-an-error) cannot be removed.

@@ -115,6 +115,10 @@ export class Call {
     );
   }
 
+  addParticipant(shardId: number, sequence: bigint): void {
+    if (!this.isFinished) this.entries.addParticipant(shardId, sequence);
+  }
+
   /** Replaces a generated request ID if `errorText` refuses its time and no attempt can have been applied. */
   private replaceRequestId(errorText: string): boolean {
     const suggestedMillis = findSuggestedTime(errorText);

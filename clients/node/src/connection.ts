@@ -173,7 +173,9 @@ export class Connection {
 
   private handlePush(push: Reply[]): void {
     if (push.length === 2) {
-      if (decodeText(push[0]) === "shard") this.listener.topology.addShard(decodeInteger(push[1]));
+      const pushName = decodeText(push[0]);
+      if (pushName === "shard") this.listener.topology.addShard(decodeInteger(push[1]));
+      else if (pushName === "participants") this.handleParticipants(decodeArray(push[1]));
       else this.listener.topology.readPools(push[1]);
       return;
     }
@@ -182,6 +184,13 @@ export class Connection {
     if (decodeInteger(remainingBytes) > 0) return;
     const result = parseFragments(this.fragments.splice(0));
     this.handleResult(decodeInteger(callId), encodedSequence === null ? null : decodeBigInt(encodedSequence), result);
+  }
+
+  private handleParticipants([callId, ...entries]: Reply[]): void {
+    const call = this.pendingCalls.get(decodeInteger(callId));
+    for (let index = 0; index < entries.length; index += 2) {
+      call?.addParticipant(decodeInteger(entries[index]), decodeBigInt(entries[index + 1]));
+    }
   }
 
   private handleResult(callId: number, encodedSequence: bigint | null, result: Reply): void {

@@ -1,4 +1,4 @@
-import { NO_SEQUENCE } from "./token.js";
+import { foldSequence, NO_SEQUENCE, unfoldSequence } from "./token.js";
 import { getParentId, listAncestorIds, NO_SHARD } from "./topology.js";
 
 const MAX_IDLE_ENTRY_COUNT = 64;
@@ -6,6 +6,8 @@ const MAX_IDLE_ENTRY_COUNT = 64;
 interface Entry {
   sequence: bigint;
   isValid: boolean;
+  /** While it is invalid, calls carry it as a folded sequence, because it may precede a transaction. */
+  isFolded: boolean;
 }
 
 /**
@@ -22,9 +24,11 @@ export class SessionEntries {
   private lastDropCount = 0;
 
   constructor(sequences = new Map<number, bigint>()) {
-    for (const [shardId, sequence] of sequences) {
-      const isValid = listAncestorIds(shardId).every((id) => (sequences.get(id) ?? NO_SEQUENCE) <= sequence);
-      this.entries.set(shardId, { sequence, isValid });
+    for (const [shardId, encodedSequence] of sequences) {
+      const sequence = unfoldSequence(encodedSequence);
+      const isFolded = sequence !== encodedSequence;
+      const isValid = listAncestorIds(shardId).every((id) => unfoldSequence(sequences.get(id) ?? 0n) <= sequence);
+      this.entries.set(shardId, { sequence, isValid: isValid && !isFolded, isFolded });
     }
   }
 
@@ -47,7 +51,14 @@ export class SessionEntries {
 
   getSequence(shardId: number): bigint {
     const entry = this.findNearestEntry(shardId);
-    return entry?.isValid ? entry.sequence : NO_SEQUENCE;
+    if (entry?.isValid) return entry.sequence;
+    return entry?.isFolded ? foldSequence(entry.sequence) : NO_SEQUENCE;
+  }
+
+  /** Adds a folded entry for a participant of the session's transaction, unless an older entry covers that shard. */
+  addParticipant(shardId: number, sequence: bigint): void {
+    if ((this.findNearestEntry(shardId)?.sequence ?? NO_SEQUENCE) !== NO_SEQUENCE) return;
+    this.replaceEntry(shardId, { sequence, isValid: false, isFolded: true });
   }
 
   hasOwnEntry(shardId: number): boolean {
@@ -57,20 +68,25 @@ export class SessionEntries {
   raiseEntry(shardId: number, sequence: bigint, invalidationCountAtBegin: number): void {
     const source = this.findNearestEntry(shardId);
     const isOutdated = invalidationCountAtBegin < this.lastDropCount && !this.hasOwnEntry(shardId);
+    const isCurrent = invalidationCountAtBegin === this.invalidationCount;
     this.replaceEntry(shardId, {
       sequence: source && source.sequence > sequence ? source.sequence : sequence,
-      isValid: invalidationCountAtBegin === this.invalidationCount || (!isOutdated && (source?.isValid ?? true)),
+      isValid: isCurrent || (!isOutdated && (source?.isValid ?? true)),
+      isFolded: !isCurrent && (isOutdated || (source?.isFolded ?? false)),
     });
   }
 
   invalidateEntry(shardId: number): void {
-    this.replaceEntry(shardId, { sequence: NO_SEQUENCE, isValid: false });
+    this.replaceEntry(shardId, { sequence: NO_SEQUENCE, isValid: false, isFolded: false });
     this.invalidationCount++;
   }
 
   /** The session may have seen a transaction in `keptShardId`, whose parts in other shards its entries may precede. */
   invalidateOtherEntries(keptShardId: number): void {
-    for (const [shardId, entry] of this.entries) entry.isValid &&= shardId === keptShardId;
+    for (const [shardId, entry] of this.entries) {
+      entry.isValid &&= shardId === keptShardId;
+      entry.isFolded ||= shardId !== keptShardId;
+    }
     this.lastDropCount = ++this.invalidationCount;
   }
 

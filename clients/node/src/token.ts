@@ -4,6 +4,18 @@ import { listAncestorIds, SHARD_ID_LIMIT } from "./topology.js";
 
 export const NO_SEQUENCE = -1n;
 
+/** The high byte of a folded sequence. It makes a read fresh, and its shard refuses it after a later forced recovery. */
+const FOLDED_PREFIX = 0x51n << 56n;
+
+export function unfoldSequence(sequence: bigint): bigint {
+  return sequence >> 56n === FOLDED_PREFIX >> 56n ? sequence - FOLDED_PREFIX : sequence;
+}
+
+/** Returns an entry that a router has folded unchanged. */
+export function foldSequence(sequence: bigint): bigint {
+  return sequence >> 56n === 0n ? FOLDED_PREFIX + sequence : sequence;
+}
+
 const FORMAT_VERSION = 1;
 const MAX_TEXT_LENGTH = 512;
 const HEADER_BYTES = 9;

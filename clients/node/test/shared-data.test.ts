@@ -39,6 +39,9 @@ async function runScenario(context: TestContext, lines: string[]): Promise<void>
       const idChange = requestId === attempt?.requestId ? "same" : "new";
       assert.deepEqual([sequence, fresh, requestId ? idChange : "none"], operands, line);
       attempts.set(name, { callId, requestId });
+    } else if (action === "participant") {
+      const numbers = [attempt?.callId ?? "", ...operands].map((text) => `$${text.length}\r\n${text}\r\n`);
+      router.sendText(`>2\r\n$12\r\nparticipants\r\n*3\r\n${numbers.join("")}`);
     } else if (action === "reply") router.sendText(`*3\r\n${envelope}${operands.slice(1).join(" ")}`);
     else if (action === "fragment") router.sendText(`>4\r\n${envelope}:${second}\r\n$${third.length}\r\n${third}\r\n`);
     else if (action === "push") router.sendText(name);

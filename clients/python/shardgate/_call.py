@@ -121,6 +121,10 @@ class Call:
         self._request_id = generate_request_id(suggested_millis)
         return True
 
+    def add_participant(self, shard_id: int, sequence: int) -> None:
+        if not self.is_finished:
+            self._entries.add_participant(shard_id, sequence)
+
     def _finish_call(self, encoded_sequence: int, has_revealed_state: bool) -> bool:
         """Returns False if the call has finished before."""
         if self.is_finished:

@@ -167,6 +167,10 @@ class Connection(asyncio.Protocol):
             self._listener.topology.add_shard(push[1])
         elif push[0] == b"pools":
             self._listener.topology.read_pools(push[1])
+        elif push[0] == b"participants":
+            call_id, *entries = map(int, push[1])
+            for shard_id, sequence in zip(entries[::2], entries[1::2], strict=True):
+                self.pending_calls[call_id].add_participant(shard_id, sequence)
         else:
             call_id, encoded_sequence, remaining_bytes, fragment = push
             self._fragment_reader.feed(fragment)

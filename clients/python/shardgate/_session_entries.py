@@ -1,6 +1,6 @@
 from dataclasses import dataclass
 
-from ._token import NO_SEQUENCE
+from ._token import NO_SEQUENCE, fold_sequence, unfold_sequence
 from ._topology import list_ancestor_ids
 
 _MAX_IDLE_ENTRY_COUNT = 64
@@ -10,6 +10,8 @@ _MAX_IDLE_ENTRY_COUNT = 64
 class _Entry:
     sequence: int
     is_valid: bool
+    # While it is invalid, calls carry it as a folded sequence, because it may precede a transaction.
+    is_folded: bool = False
 
 
 class SessionEntries:
@@ -27,9 +29,12 @@ class SessionEntries:
         self._invalidation_count = 0
         # The invalidation count after the last invalidate_other_entries, which also covers missing entries.
         self._last_drop_count = 0
-        for shard_id, sequence in sequences.items():
-            is_valid = all(sequences.get(ancestor_id, 0) <= sequence for ancestor_id in list_ancestor_ids(shard_id))
-            self._entries[shard_id] = _Entry(sequence, is_valid)
+        for shard_id, encoded_sequence in sequences.items():
+            sequence = unfold_sequence(encoded_sequence)
+            is_folded = sequence != encoded_sequence
+            ancestor_sequences = (sequences.get(ancestor_id, 0) for ancestor_id in list_ancestor_ids(shard_id))
+            is_valid = not is_folded and max(map(unfold_sequence, ancestor_sequences), default=0) <= sequence
+            self._entries[shard_id] = _Entry(sequence, is_valid, is_folded)
 
     def begin_call(self) -> int:
         """Returns the value to pass to raise_entry with the call's reply."""
@@ -47,7 +52,16 @@ class SessionEntries:
 
     def get_sequence(self, shard_id: int) -> int:
         entry = self._find_nearest_entry(shard_id)
-        return entry.sequence if entry and entry.is_valid else NO_SEQUENCE
+        if entry and entry.is_valid:
+            return entry.sequence
+        return fold_sequence(entry.sequence) if entry and entry.is_folded else NO_SEQUENCE
+
+    def add_participant(self, shard_id: int, sequence: int) -> None:
+        """Adds a folded entry for a participant of the session's transaction, unless an older entry covers it."""
+        entry = self._find_nearest_entry(shard_id)
+        if entry is None or entry.sequence == NO_SEQUENCE:
+            self._entries.pop(shard_id, None)
+            self._entries[shard_id] = _Entry(sequence, False, True)
 
     def has_own_entry(self, shard_id: int) -> bool:
         return shard_id in self._entries
@@ -56,9 +70,11 @@ class SessionEntries:
         entry = self._entries.pop(shard_id, None)
         if entry is None:
             source = self._find_nearest_entry(shard_id) or _Entry(NO_SEQUENCE, True)
-            entry = _Entry(source.sequence, source.is_valid and invalidation_count_at_begin >= self._last_drop_count)
+            is_outdated = invalidation_count_at_begin < self._last_drop_count
+            entry = _Entry(source.sequence, source.is_valid and not is_outdated, source.is_folded or is_outdated)
         entry.sequence = max(entry.sequence, sequence)
         entry.is_valid |= invalidation_count_at_begin == self._invalidation_count
+        entry.is_folded &= not entry.is_valid
         self._entries[shard_id] = entry
 
     def invalidate_entry(self, shard_id: int) -> None:
@@ -70,6 +86,7 @@ class SessionEntries:
         """The session may have seen a transaction in kept_shard_id, whose other parts its entries may precede."""
         for shard_id, entry in self._entries.items():
             entry.is_valid &= shard_id == kept_shard_id
+            entry.is_folded |= shard_id != kept_shard_id
         self._invalidation_count += 1
         self._last_drop_count = self._invalidation_count
 

@@ -15,6 +15,17 @@ _HEADER = struct.Struct(">Bq")
 _CHECKSUM_BYTES = 4
 _MAX_ENTRY_BYTES = _MAX_TEXT_LENGTH // 4 * 3 - _HEADER.size - _CHECKSUM_BYTES
 _VARINT = re.compile(rb"[\x80-\xff]{0,8}[\x00-\x7f]")
+# The high byte of a folded sequence. It makes a read fresh, and its shard refuses it after a later forced recovery.
+_FOLDED_PREFIX = 0x51 << 56
+
+
+def fold_sequence(sequence: int) -> int:
+    """Returns an entry that a router has folded unchanged."""
+    return _FOLDED_PREFIX + sequence if sequence >> 56 == 0 else sequence
+
+
+def unfold_sequence(sequence: int) -> int:
+    return sequence - _FOLDED_PREFIX if sequence >> 56 == _FOLDED_PREFIX >> 56 else sequence
 
 
 def encode_token(cluster_id: int, sequences: dict[int, int]) -> str:

@@ -50,6 +50,9 @@ class SharedDataTest(FakeRouterTestCase):
                 case ["fragment", name, sequence, remaining_bytes, text]:
                     header = f">4\r\n:{call_ids[name]}\r\n:{sequence}\r\n:{remaining_bytes}\r\n"
                     router.writer.write(f"{header}${len(text)}\r\n{text}\r\n".encode())
+                case ["participant", name, *entry]:
+                    numbers = "".join(f"${len(number)}\r\n{number}\r\n" for number in (call_ids[name], *entry))
+                    router.writer.write(f">2\r\n$12\r\nparticipants\r\n*3\r\n{numbers}".encode())
                 case ["push", text]:
                     router.writer.write(text.encode())
                 case ["disconnect"]:

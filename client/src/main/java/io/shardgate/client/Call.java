@@ -95,6 +95,14 @@ final class Call<T extends @Nullable Object> {
         requestId = selectRequestId();
     }
 
+    void addParticipant(int participantShardId, long participantSequence) {
+        synchronized (entries) {
+            if (!isFinished) {
+                entries.addParticipant(participantShardId, participantSequence);
+            }
+        }
+    }
+
     boolean isWrite() {
         return command.data.isWrite();
     }

@@ -176,8 +176,8 @@ final class CallDispatcher {
         }
     }
 
-    void handleTopologyPush(RespReplyParser push) {
-        if ("shard".equals(push.readString())) {
+    void handleTopologyPush(@Nullable String pushName, RespReplyParser push) {
+        if ("shard".equals(pushName)) {
             identity.learnShard(Math.toIntExact(push.readInteger()));
         } else {
             identity.readPools(push);

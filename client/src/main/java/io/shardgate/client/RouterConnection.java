@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
 final class RouterConnection extends RespConnection {
-    private static final int TOPOLOGY_PUSH_ELEMENT_COUNT = 2;
+    private static final int NAMED_PUSH_ELEMENT_COUNT = 2;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final CallDispatcher dispatcher;
@@ -162,16 +162,13 @@ final class RouterConnection extends RespConnection {
             dispatcher.handleHandshake(this, reply);
             isReady = true;
             return;
-        } else if (isPush && elementCount == TOPOLOGY_PUSH_ELEMENT_COUNT) {
-            dispatcher.handleTopologyPush(reply);
+        } else if (isPush && elementCount == NAMED_PUSH_ELEMENT_COUNT) {
+            handleNamedPush(reply);
             return;
         }
         long callId = reply.readInteger();
         long newSequence = reply.readInteger();
-        Call<?> call = callId >= 0 && callId < callsById.length ? callsById[(int) callId] : null;
-        if (call == null) {
-            throw new MalformedReplyException("reply has unknown callId=" + callId);
-        }
+        Call<?> call = getCall(callId);
         if (isPush) {
             wasLastCallRefused = false;
             handleFragment(call, (int) callId, newSequence, reply);
@@ -214,6 +211,27 @@ final class RouterConnection extends RespConnection {
     }
 
     /** After the last fragment, the call belongs to the thread that decodes large replies. */
+    private void handleNamedPush(RespReplyParser push) {
+        String pushName = push.readString();
+        if (!"participants".equals(pushName)) {
+            dispatcher.handleTopologyPush(pushName, push);
+            return;
+        }
+        int participantCount = push.readElementCount() / 2;
+        Call<?> call = getCall(Long.parseLong(push.readString()));
+        for (int index = 0; index < participantCount; index++) {
+            call.addParticipant(Integer.parseInt(push.readString()), Long.parseLong(push.readString()));
+        }
+    }
+
+    private Call<?> getCall(long callId) {
+        Call<?> call = callId >= 0 && callId < callsById.length ? callsById[(int) callId] : null;
+        if (call == null) {
+            throw new MalformedReplyException("reply has unknown callId=" + callId);
+        }
+        return call;
+    }
+
     private void handleFragment(Call<?> call, int callId, long newSequence, RespReplyParser frame) {
         long remainingBytes = frame.readInteger();
         byte[] fragment = frame.readBytes();

@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 
 import io.shardgate.protocol.SessionToken;
@@ -14,6 +15,9 @@ import java.util.Arrays;
  * and an entry that must become missing earlier is <em>invalidated</em>: it counts as missing, keeps rising with every
  * reply, and becomes valid through the reply to a call that began after the invalidation.
  *
+ * <p>An entry that may precede a transaction is invalid and <em>folded</em>: calls carry it as a {@link FoldedSequences folded sequence}, so
+ * that its shard can still refuse it after a forced recovery.
+ *
  * <p>A child without an entry has that of its nearest ancestor, valid or not. An entry is evicted only together with its ancestors.
  */
 final class SessionEntries {
@@ -21,6 +25,7 @@ final class SessionEntries {
     static final int MAX_IDLE_ENTRY_COUNT = 64;
 
     private static final long INVALID_FLAG = 1L << 32;
+    private static final long FOLDED_FLAGS = INVALID_FLAG | 1L << 33;
     private static final long[] EMPTY = {};
 
     /** Two elements for each entry: the shard ID with its flag, and the sequence. */
@@ -52,7 +57,29 @@ final class SessionEntries {
 
     long getSequence(int shardId) {
         int index = findNearestEntry(shardId);
-        return index < 0 || (elements[index] & INVALID_FLAG) != 0 ? NO_SEQUENCE : elements[index + 1];
+        return index < 0 ? NO_SEQUENCE : encodeSequence(index);
+    }
+
+    /** Adds a folded entry for a participant of the session's transaction, unless an older entry covers that shard. */
+    void addParticipant(int shardId, long sequence) {
+        int nearestIndex = findNearestEntry(shardId);
+        if (nearestIndex < 0 || elements[nearestIndex + 1] == NO_SEQUENCE) {
+            setFoldedEntry(shardId, sequence);
+        }
+    }
+
+    private void setFoldedEntry(int shardId, long sequence) {
+        int index = moveEntryToEnd(shardId);
+        elements[index] |= FOLDED_FLAGS;
+        elements[index + 1] = sequence;
+    }
+
+    private long encodeSequence(int index) {
+        long sequence = elements[index + 1];
+        if ((elements[index] & FOLDED_FLAGS) == FOLDED_FLAGS && sequence != NO_SEQUENCE) {
+            return FoldedSequences.foldSequence(sequence);
+        }
+        return (elements[index] & INVALID_FLAG) != 0 ? NO_SEQUENCE : sequence;
     }
 
     /** Returns whether {@code shardId} is a child that the session has not used yet. */
@@ -63,7 +90,7 @@ final class SessionEntries {
     void raiseEntry(int shardId, long sequence, int invalidationCountAtBegin) {
         boolean isOutdated = invalidationCountAtBegin - lastDropCount < 0 && findEntry(shardId) < 0;
         int index = moveEntryToEnd(shardId);
-        elements[index] |= isOutdated ? INVALID_FLAG : 0;
+        elements[index] |= isOutdated ? FOLDED_FLAGS : 0;
         elements[index + 1] = Math.max(elements[index + 1], sequence);
         if (invalidationCountAtBegin == invalidationCount) {
             elements[index] = shardId;
@@ -81,7 +108,7 @@ final class SessionEntries {
     /** The session may have seen a transaction in {@code keptShardId}, whose parts in other shards its entries may precede. */
     void invalidateOtherEntries(int keptShardId) {
         for (int index = 0; index < elementCount; index += 2) {
-            elements[index] |= (int) elements[index] == keptShardId ? 0 : INVALID_FLAG;
+            elements[index] |= (int) elements[index] == keptShardId ? 0 : FOLDED_FLAGS;
         }
         lastDropCount = ++invalidationCount;
     }
@@ -95,15 +122,20 @@ final class SessionEntries {
     }
 
     void importToken(SessionToken token) {
-        token.visitEntries((shardId, sequence) -> raiseEntry(shardId, sequence, invalidationCount));
+        token.visitEntries((shardId, sequence) -> {
+            long unfoldedSequence = FoldedSequences.unfoldSequence(sequence);
+            if (unfoldedSequence == sequence) {
+                raiseEntry(shardId, sequence, invalidationCount);
+            } else {
+                setFoldedEntry(shardId, unfoldedSequence);
+            }
+        });
     }
 
     SessionToken exportToken(long clusterId) {
         SessionToken token = SessionToken.createEmpty(clusterId);
         for (int index = 0; index < elementCount; index += 2) {
-            if ((elements[index] & INVALID_FLAG) == 0) {
-                token = token.raiseEntry((int) elements[index], elements[index + 1]);
-            }
+            token = token.raiseEntry((int) elements[index], encodeSequence(index));
         }
         for (int index = 0; index < elementCount; index += 2) {
             token = token.dropAncestorsIfMissing((int) elements[index]);
@@ -138,7 +170,7 @@ final class SessionEntries {
     private int moveEntryToEnd(int shardId) {
         int index = findEntry(shardId);
         int sourceIndex = index >= 0 ? index : findNearestEntry(shardId);
-        long header = sourceIndex < 0 ? shardId : shardId | (elements[sourceIndex] & INVALID_FLAG);
+        long header = sourceIndex < 0 ? shardId : shardId | (elements[sourceIndex] & FOLDED_FLAGS);
         long sequence = sourceIndex < 0 ? NO_SEQUENCE : elements[sourceIndex + 1];
         if (index >= 0) {
             elementCount -= 2;

@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import static io.shardgate.protocol.FoldedSequences.foldSequence;
 import static io.shardgate.client.SessionEntries.MAX_IDLE_ENTRY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,7 @@ class SessionEntriesTest {
         entries.invalidateOtherEntries(1);
         entries.raiseEntry(3, 10, earlierCall);
 
-        assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence)).containsExactly(10L, -1L, -1L);
+        assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence)).containsExactly(10L, foldSequence(10), foldSequence(10));
         completeCall(3, 11);
         assertThat(entries.getSequence(3)).isEqualTo(11);
     }
@@ -47,6 +48,18 @@ class SessionEntriesTest {
         assertThat(entries.exportToken(1).getSequence(3)).isEqualTo(-1);
         entries.raiseEntry(3, 15, laterCall);
         assertThat(entries.exportToken(1).getSequence(3)).isEqualTo(20);
+    }
+
+    @Test
+    void participantGetsAFoldedEntryThatSurvivesAnExportAndNeverRises() {
+        entries.addParticipant(1, 10);
+        entries.addParticipant(1, 20);
+
+        SessionEntries imported = new SessionEntries();
+        imported.importToken(entries.exportToken(1));
+        assertThat(imported.getSequence(1)).isEqualTo(foldSequence(10));
+        imported.raiseEntry(1, 21, imported.beginCall());
+        assertThat(imported.getSequence(1)).isEqualTo(21);
     }
 
     private void completeCall(int shardId, long sequence) {

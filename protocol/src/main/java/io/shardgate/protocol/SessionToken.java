@@ -16,6 +16,8 @@ import java.util.zip.CRC32C;
  * <p>The entry of a split shard stays beside those of its descendants, so that each of them can refuse it after a forced recovery.
  * A slot's sequence is the highest of the entries that contain it. An entry is therefore dropped only together with its ancestors.
  *
+ * <p>A {@linkplain FoldedSequences folded} entry is as strong as a missing one. A descendant's unfolded entry supersedes it.
+ *
  * <p>The text is unpadded base64url of: format version (1 byte), cluster ID (8), entries (two unsigned varints each),
  * CRC32C of the preceding bytes (4). The token stays in this binary form, so an update is one array copy.
  */
@@ -112,15 +114,21 @@ public final class SessionToken {
                 : findMaxSequence(entryId -> ShardIds.containsShard(entryId, shardId));
     }
 
-    /** Returns the highest entry whose shard ID {@code isIncluded} accepts, or {@link #NO_SEQUENCE}. */
+    /** Returns the highest entry whose shard ID {@code isIncluded} accepts, or {@link #NO_SEQUENCE}. A folded entry counts only if it is the deepest. */
     public long findMaxSequence(IntPredicate isIncluded) {
         long maxSequence = NO_SEQUENCE;
+        long deepestId = -1;
+        long deepestSequence = NO_SEQUENCE;
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
-            if (isIncluded.test((int) readVarint(offset))) {
-                maxSequence = Math.max(maxSequence, readVarint(skipVarint(offset)));
+            int shardId = (int) readVarint(offset);
+            if (isIncluded.test(shardId)) {
+                long sequence = readVarint(skipVarint(offset));
+                maxSequence = Math.max(maxSequence, FoldedSequences.discardIfFolded(sequence));
+                deepestSequence = shardId > deepestId ? sequence : deepestSequence;
+                deepestId = Math.max(deepestId, shardId);
             }
         }
-        return maxSequence;
+        return Math.max(maxSequence, deepestSequence);
     }
 
     /** Returns this token if it has an entry of {@code shardId}, and otherwise one without that shard's ancestors. */
@@ -146,6 +154,7 @@ public final class SessionToken {
     /**
      * Returns a token whose entry for {@code shardId} is at least {@code sequence}, without the oldest entries that no
      * longer fit. Returns this token if {@code sequence} is {@link #NO_SEQUENCE}, or if a recent entry already covers it.
+     * It replaces a folded entry, which the request that returned {@code sequence} must have carried.
      */
     public SessionToken raiseEntry(int shardId, long sequence) {
         if (shardId < 0 || shardId >= ShardIds.ID_LIMIT || sequence < NO_SEQUENCE) {
@@ -153,7 +162,7 @@ public final class SessionToken {
         }
         int end = getEntriesEnd();
         int entryStart = findEntry(shardId);
-        long oldSequence = entryStart == end ? NO_SEQUENCE : readVarint(skipVarint(entryStart));
+        long oldSequence = entryStart == end ? NO_SEQUENCE : FoldedSequences.discardIfFolded(readVarint(skipVarint(entryStart)));
         boolean isRecent = end - entryStart < MAX_ENTRIES_LENGTH / 2;
         if (sequence == NO_SEQUENCE || (sequence <= oldSequence && isRecent)) {
             return this;
@@ -197,9 +206,33 @@ public final class SessionToken {
                 .dropAncestorsOfMissingEntries(other, other.getEntriesEnd());
     }
 
-    /** Returns this token without the entries of shards other than {@code shardId}. */
-    public SessionToken retainEntry(int shardId) {
-        return createEmpty(getClusterId()).raiseEntry(shardId, getSequence(shardId));
+    /** Returns this token with all entries folded, except that of {@code keptShardId}. */
+    public SessionToken foldOtherEntries(int keptShardId) {
+        SessionToken token = createEmpty(getClusterId());
+        for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
+            int shardId = (int) readVarint(offset);
+            if (shardId != keptShardId) {
+                token = token.raiseEntry(shardId, FoldedSequences.foldSequence(readVarint(skipVarint(offset))));
+            }
+        }
+        return token.raiseEntry(keptShardId, getSequence(keptShardId));
+    }
+
+    /** Returns whether {@link #foldOtherEntries} would strengthen this token. */
+    public boolean hasOtherUnfoldedEntry(int keptShardId) {
+        for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
+            if (readVarint(offset) != keptShardId && !FoldedSequences.isFolded(readVarint(skipVarint(offset)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Adds a folded entry for a participant of the session's transaction, unless an older entry covers that shard. */
+    public SessionToken addParticipant(int shardId, long sequence) {
+        return getInheritedSequence(shardId) == NO_SEQUENCE
+                ? raiseEntry(shardId, FoldedSequences.foldSequence(sequence))
+                : this;
     }
 
     /** Returns at most {@link #MAX_TEXT_LENGTH} URL-safe ASCII bytes. */

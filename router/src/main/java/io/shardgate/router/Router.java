@@ -1,5 +1,7 @@
 package io.shardgate.router;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -106,7 +108,7 @@ public final class Router implements StateMachine {
         responses = new ResponseHandler(routes, dispatcher);
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
-        floorAnnouncer = new FloorAnnouncer(environment);
+        floorAnnouncer = new FloorAnnouncer(environment, routes, route -> learnRoutes(route, null, false));
 
         transactions = new Transactions(
                 environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
@@ -203,14 +205,11 @@ public final class Router implements StateMachine {
         return routes.getShard(shardId).groupId;
     }
 
-    /** See {@link FloorAnnouncer#announceFloor}. */
-    public void announceFloor(int shardId, long sequence, Runnable callback) {
-        Group group = routes.findGroup(getShardGroupId(shardId));
-        if (group == null) {
-            callback.run();
-        } else {
-            floorAnnouncer.announceFloor(group, new ReadFloor(getClusterId(), shardId, sequence), callback);
-        }
+    /** Runs {@code callback} once {@link FloorAnnouncer} has announced each sequence that {@code result} reflects. */
+    public void announceFloors(CallResult result, Runnable callback) {
+        List<ReadFloor> floors = new ArrayList<>(List.of(new ReadFloor(getClusterId(), result.shardId(), result.sequence())));
+        result.participants().forEach(part -> floors.add(new ReadFloor(getClusterId(), part.shardId(), part.sequence())));
+        floorAnnouncer.announceFloors(floors, callback);
     }
 
     /** Returns whether ordered commands still wait for the first shard map, as they would for a shard that does not serve. */

@@ -13,7 +13,6 @@ import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,41 +76,42 @@ class ErrorSequenceTest {
                 scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k").getText();
         String nextToken = startsNewSession ? "NEW" : errorText.replaceFirst("WRONGTYPE .* token=", "");
 
-        RouterConnection connection =
-                new RouterConnection(scenario.cluster.getRouters().getLast());
-        for (int index = 0; index < 50; index++) {
-            Reply reply = scenario.awaitResult(
-                    callback -> connection.sendCommand(List.of("SESSION", nextToken, "TYPE", "k"), callback));
-            assertThat(reply.getElement(1).getText()).isEqualTo("hash");
-        }
+        assertReadsNewValueOnAnotherRouter(nextToken);
     }
 
     @Test
     void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter() {
-        assertOldTokenReadsNewValueAfterError();
-    }
-
-    private void assertOldTokenReadsNewValueAfterError() {
         assertThat(scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k")
                         .getText())
                 .startsWith("WRONGTYPE");
+        assertReadsNewValueOnAnotherRouter(token);
+    }
+
+    private void assertReadsNewValueOnAnotherRouter(String readToken) {
         RouterConnection connection =
                 new RouterConnection(scenario.cluster.getRouters().getLast());
         for (int index = 0; index < 50; index++) {
             Reply reply = scenario.awaitResult(
-                    callback -> connection.sendCommand(List.of("SESSION", token, "TYPE", "k"), callback));
+                    callback -> connection.sendCommand(List.of("SESSION", readToken, "TYPE", "k"), callback));
             assertThat(reply.getElement(1).getText())
                     .as("the type after the error")
                     .isEqualTo("hash");
         }
     }
 
-    /** Neither the primary nor the first router can tell the follower anything, and the error must not wait for it. */
+    /** The limit of the promise: the follower learns nothing of the error, so only the error's token excludes it. */
     @Test
-    @ExpectedFailure("the type after the error")
-    void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower() {
+    void raisedTokenExcludesAFollowerThatTheFirstRouterDoesNotReach() {
         scenario.network.holdMessages(hasType(Ping.class).and(hasReceiver(scenario.getAsyncFollower(0))));
-        assertOldTokenReadsNewValueAfterError();
+        String errorText =
+                scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k").getText();
+        String raisedToken = errorText.replaceFirst("WRONGTYPE .* token=", "");
+
+        assertThat(scenario.awaitFirst(scenario.probeRead(scenario.getAsyncFollower(0), getSequence(token))))
+                .isInstanceOfSatisfying(
+                        DataReply.class, reply -> assertThat(reply.sequence()).isGreaterThanOrEqualTo(getSequence(token)));
+        assertExcludesLaggingFollower(getSequence(raisedToken));
+        assertReadsNewValueOnAnotherRouter(raisedToken);
     }
 
     @Test

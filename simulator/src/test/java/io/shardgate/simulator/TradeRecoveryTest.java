@@ -1,5 +1,9 @@
 package io.shardgate.simulator;
 
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.simulator.cluster.Reply;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.command.CommandType;
@@ -53,5 +57,55 @@ class TradeRecoveryTest extends RecoveryFixture {
 
         assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + key + " " + otherKey)))
                 .hasToString("[null, null]");
+    }
+
+    @Test
+    void sessionIsRefusedAfterAForcedRecoveryHasLostTheParticipantOfItsTrade() {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        String token = runTrade("NEW", key);
+        scenario.runForMillis(2_000);
+
+        recoverFrom(survivor, lag);
+
+        assertThat(scenario.runCommand("SESSION", token, "GET", otherKey).isError()).isFalse();
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+        assertThat(readCounter("NEW").getElement(1).isNull()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tradeAfterAForcedRecoveryDoesNotHideALostWriteOfItsSession(boolean isShardParticipant) {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        String lostToken = incrementCounter();
+        recoverFrom(survivor, lag);
+
+        String token = runTrade(
+                lostToken,
+                isShardParticipant ? key + ":gift" : scenario.players.getShardPlayers(1).getLast().getProfileKey());
+
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    void tradeAfterAForcedRecoveryGetsEntriesThatAreAccepted() {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        recoverFrom(survivor, stopReplicationTo(survivor));
+
+        Reply read = readCounter(runTrade("NEW", key));
+
+        assertThat(read.getElement(1)).hasToString("traded");
+        assertThat(FoldedSequences.isFolded(getSequence(read.getElement(0).getText())))
+                .as("the entry after a fresh read is folded")
+                .isFalse();
+    }
+
+    /** Returns the token of a trade whose home is in shard 1. */
+    private String runTrade(String token, String participantKey) {
+        return scenario.runCommand(
+                        "SESSION", token, "REQID", "trade", "TXN", "3", "SET", otherKey, "1", "3", "SET", participantKey, "traded")
+                .getElement(0)
+                .getText();
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.SurveyMessage.MemberLatency;
 import java.util.List;
@@ -14,6 +15,18 @@ public sealed interface TimingMessage extends Message {
             @Tag(3) long sequence) {}
 
     /**
+     * Tells a router which further nodes must get a {@link ReadFloor}.
+     *
+     * @param route the newest owner of the floor's shard that the member knows
+     * @param moveTargetGroupId the group that this shard is moving to, or -1
+     * @param storedShardIds the shards whose token reads the member may answer; empty unless the ping asked for them
+     */
+    record StoreReport(
+            @Tag(1) @Nullable ShardRoute route,
+            @Tag(2) int moveTargetGroupId,
+            @Tag(3) List<Integer> storedShardIds) {}
+
+    /**
      * Between two members, or a member and a router. The receiver answers with a {@link PingReply}.
      *
      * @param floor set only by a router
@@ -23,7 +36,12 @@ public sealed interface TimingMessage extends Message {
     record Ping(
             @Tag(1) long pingId,
             @Tag(2) @Nullable ReadFloor floor,
-            @Tag(3) long abandonedCallId) implements TimingMessage {
+            @Tag(3) long abandonedCallId,
+            @Tag(4) boolean needsStoredShardIds) implements TimingMessage {
+        public Ping(long pingId, @Nullable ReadFloor floor, long abandonedCallId) {
+            this(pingId, floor, abandonedCallId, false);
+        }
+
         public Ping(long pingId, @Nullable ReadFloor floor) {
             this(pingId, floor, 0);
         }
@@ -33,9 +51,13 @@ public sealed interface TimingMessage extends Message {
         }
     }
 
-    /** {@code routerTimeMillis} is the clock that a router puts in its writes, or 0 from a member. */
+    /** {@code routerTimeMillis} is the clock that a router puts in its writes, or 0 from a member. {@code stores} answers a floor. */
     @Tag(331)
-    record PingReply(@Tag(1) long pingId, @Tag(2) long routerTimeMillis) implements TimingMessage {
+    record PingReply(@Tag(1) long pingId, @Tag(2) long routerTimeMillis, @Tag(3) @Nullable StoreReport stores) implements TimingMessage {
+        public PingReply(long pingId, long routerTimeMillis) {
+            this(pingId, routerTimeMillis, null);
+        }
+
         public PingReply(long pingId) {
             this(pingId, 0);
         }

@@ -104,8 +104,7 @@ final class CommandBatcher {
             if (first.session != null
                     && replies.stream()
                             .anyMatch(reply -> SessionReplies.revealsNewerState(first.session, result, reply))) {
-                router.announceFloor(
-                        result.shardId(), result.sequence(), () -> completeBatch(batch, exec, result, replies));
+                router.announceFloors(result, () -> completeBatch(batch, exec, result, replies));
             } else {
                 completeBatch(batch, exec, result, replies);
             }

@@ -133,7 +133,7 @@ final class DataCommands {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }
             if (SessionReplies.revealsNewerState(session, result, result.reply())) {
-                router.announceFloor(result.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
+                router.announceFloors(result, () -> collector.addResult(partIndex, result));
             } else {
                 collector.addResult(partIndex, result);
             }

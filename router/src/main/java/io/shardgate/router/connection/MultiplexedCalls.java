@@ -308,7 +308,9 @@ final class MultiplexedCalls {
     }
 
     private long computeEntry(CallResult result, long tokenSequence) {
-        long entry = result.computeTokenEntry(tokenSequence);
+        // Any other client keeps the higher of its entry and the new one.
+        boolean replacesFoldedEntry = supportsTransactions && !isFolding(result.shardId());
+        long entry = result.computeTokenEntry(replacesFoldedEntry ? FoldedSequences.discardIfFolded(tokenSequence) : tokenSequence);
         return entry != NO_SEQUENCE && isFolding(result.shardId())
                 ? FoldedSequences.foldSequence(
                         tokenSequence, router.getEnvironment().getWallClockMillis())
@@ -324,6 +326,25 @@ final class MultiplexedCalls {
                     .writeInteger(shardId)
                     .toByteArray());
         }
+    }
+
+    /** The numbers are bulk strings, because some parsers round a large integer in a push. */
+    private void announceParticipants(long callId, List<CallResult.Participant> participants) {
+        if (!supportsTransactions || participants.isEmpty()) {
+            return;
+        }
+        RespWriter push = new RespWriter()
+                .writePushHeader(2)
+                .writeBulkString("participants")
+                .writeArrayHeader(1 + 2L * participants.size())
+                .writeBulkString(Long.toString(callId));
+        for (CallResult.Participant participant : participants) {
+            int shardId = participant.shardId();
+            announceShard(shardId);
+            push.writeBulkString(Integer.toString(isFolding(shardId) ? ShardIds.getRootId(shardId) : shardId))
+                    .writeBulkString(Long.toString(participant.sequence()));
+        }
+        channel.writeBytes(push.toByteArray());
     }
 
     private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
@@ -394,7 +415,8 @@ final class MultiplexedCalls {
             } else if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence);
+                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(FoldedSequences.discardIfFolded(tokenSequence));
+                announceParticipants(callId, result.participants());
                 announceShard(result.shardId());
                 writeReply(
                         callId, CallSequences.encodeSequence(computeEntry(result, tokenSequence), dropsEntries), reply);

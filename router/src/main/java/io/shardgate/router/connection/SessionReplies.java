@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.RequestIds;
@@ -14,24 +15,33 @@ final class SessionReplies {
     private SessionReplies() {}
 
     static byte[] encodeTokenPrefix(SessionToken token, CallResult[] results) {
-        SessionToken newToken = token;
-        for (CallResult result : results) {
-            if (result.sequence() != NO_SEQUENCE) {
-                newToken = newToken.raiseEntry(
-                        result.shardId(), result.computeTokenEntry(token.getInheritedSequence(result.shardId())));
-            }
-        }
-        for (CallResult result : results) {
-            if (result.sequence() != NO_SEQUENCE
-                    && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
-                newToken = newToken.retainEntry(result.shardId());
-            }
-        }
-        byte[] text = newToken.encodeText();
+        byte[] text = advanceToken(token, results).encodeText();
         return new RespWriter(text.length + 32)
                 .writeArrayHeader(2)
                 .writeBulkString(text)
                 .toByteArray();
+    }
+
+    private static SessionToken advanceToken(SessionToken token, CallResult... results) {
+        SessionToken newToken = token;
+        for (CallResult result : results) {
+            if (result.sequence() != NO_SEQUENCE) {
+                newToken = newToken.raiseEntry(result.shardId(), result.computeTokenEntry(getEntry(token, result)));
+            }
+        }
+        for (CallResult result : results) {
+            if (result.sequence() != NO_SEQUENCE && result.dropsOtherEntries(getEntry(token, result))) {
+                newToken = newToken.foldOtherEntries(result.shardId());
+            }
+            for (CallResult.Participant participant : result.participants()) {
+                newToken = newToken.addParticipant(participant.shardId(), participant.sequence());
+            }
+        }
+        return newToken;
+    }
+
+    private static long getEntry(SessionToken token, CallResult result) {
+        return FoldedSequences.discardIfFolded(token.getInheritedSequence(result.shardId()));
     }
 
     /** Returns whether a node's {@code reply} is an error that may reveal a state which the session's token does not cover. */
@@ -39,10 +49,10 @@ final class SessionReplies {
         if (session == null || reply[0] != '-' || result.sequence() == NO_SEQUENCE) {
             return false;
         }
-        long entry = session.token().getInheritedSequence(result.shardId());
+        long entry = getEntry(session.token(), result);
         boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
         boolean dropsEntries = result.dropsOtherEntries(entry)
-                && !session.token().retainEntry(result.shardId()).equals(session.token());
+                && session.token().hasOtherUnfoldedEntry(result.shardId());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }
@@ -52,9 +62,7 @@ final class SessionReplies {
         if (session == null || !revealsNewerState(session, result, error)) {
             return error;
         }
-        long entry = session.token().getInheritedSequence(result.shardId());
-        SessionToken token = session.token().raiseEntry(result.shardId(), result.computeTokenEntry(entry));
-        token = result.dropsOtherEntries(entry) ? token.retainEntry(result.shardId()) : token;
+        SessionToken token = advanceToken(session.token(), result);
         return new RespWriter()
                 .writeEncoded(error, 0, error.length - 2)
                 .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import java.util.List;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -13,13 +14,21 @@ import io.shardgate.protocol.ShardIds;
  * @param sequence the shard sequence that the reply reflects, or {@code NO_SEQUENCE} if no node answered
  * @param transactionSequence see {@link io.shardgate.core.message.DataMessage.DataReply}
  * @param shardId the shard under which a session records {@code sequence}, which a split may have changed since the request
+ * @param participants those of a transaction on several slots
  */
-public record CallResult(Status status, byte[] reply, long sequence, long transactionSequence, int shardId) {
+public record CallResult(Status status, byte[] reply, long sequence, long transactionSequence, int shardId, List<Participant> participants) {
+    /** The sequence at which a transaction has read or locked a shard. */
+    public record Participant(int shardId, long sequence) {}
+
     /** The {@code transactionSequence} of the result of a transaction on several slots. */
     private static final long OWN_TRANSACTION = Long.MAX_VALUE;
 
     public CallResult(Status status, byte[] reply, long sequence) {
         this(status, reply, sequence, 0, ShardIds.NO_SHARD);
+    }
+
+    public CallResult(Status status, byte[] reply, long sequence, long transactionSequence, int shardId) {
+        this(status, reply, sequence, transactionSequence, shardId, List.of());
     }
 
     public enum Status {
@@ -83,7 +92,7 @@ public record CallResult(Status status, byte[] reply, long sequence, long transa
     }
 
     /**
-     * Returns whether the session must drop its entries of all other shards. The reply may be its first sight of a transaction, whose other
+     * Returns whether the session must fold its entries of all other shards. The reply may be its first sight of a transaction, whose other
      * parts those entries may precede.
      */
     public boolean dropsOtherEntries(long tokenSequence) {
@@ -93,11 +102,15 @@ public record CallResult(Status status, byte[] reply, long sequence, long transa
     }
 
     public CallResult withReply(byte[] newReply) {
-        return new CallResult(status, newReply, sequence, transactionSequence, shardId);
+        return new CallResult(status, newReply, sequence, transactionSequence, shardId, participants);
     }
 
-    /** Returns this result of a home as that of its whole transaction. */
-    public CallResult asTransactionResult() {
-        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId);
+    /** Returns this result of a home as that of its whole transaction. {@code partResults} are those of its reads or votes. */
+    public CallResult asTransactionResult(List<CallResult> partResults) {
+        List<Participant> otherShards = partResults.stream()
+                .filter(part -> sequence != NO_SEQUENCE && part.shardId != shardId)
+                .map(part -> new Participant(part.shardId, part.sequence))
+                .toList();
+        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId, otherShards);
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.protocol.FoldedSequences;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -425,8 +426,8 @@ public final class RequestDispatcher {
                 request.shardId,
                 request.generation,
                 request.term,
-                shardRequest.tokenSequence(),
-                shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()),
+                FoldedSequences.encodeForNode(shardRequest.tokenSequence()),
+                shardRequest.isFresh() || (request.isFreshRead && (request.shardId != shardRequest.shardId() || FoldedSequences.isFolded(shardRequest.tokenSequence()))),
                 request.requestId,
                 shardRequest.command().arguments(),
                 shardRequest.floorSequence(),

@@ -1,5 +1,6 @@
 package io.shardgate.router.routing;
 
+import java.util.List;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import java.util.Arrays;
@@ -63,6 +64,10 @@ public final class Group {
 
     public Node getNode(Role role) {
         return nodesByRole[role.ordinal()];
+    }
+
+    public List<Node> listNodes() {
+        return List.of(nodesByRole);
     }
 
     public boolean hasAnsweredSince(long startNanos) {

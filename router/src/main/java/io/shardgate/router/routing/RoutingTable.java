@@ -29,6 +29,7 @@ public final class RoutingTable {
     private final Map<Integer, Group> groupsById = new HashMap<>();
     private final Map<Peer, Node> nodesByPeer = new HashMap<>();
     private final MapChecksums checksums = new MapChecksums();
+    private final ForeignStores foreignStores = new ForeignStores(this);
     /** The root shards, by ID. */
     private Shard[] shards = new Shard[0];
 
@@ -110,6 +111,10 @@ public final class RoutingTable {
         Arrays.setAll(shards, shardId -> shardId < formerShards.length ? formerShards[shardId] : new Shard());
     }
 
+    public ForeignStores getForeignStores() {
+        return foreignStores;
+    }
+
     public long getClusterId() {
         return clusterId;
     }
@@ -167,6 +172,7 @@ public final class RoutingTable {
         checksums.replaceShard(new ShardRoute(route.shardId(), shard.generation, shard.groupId), route);
         haveSplitsChanged |=
                 route.isSplit() ? splitShardIds.add(route.shardId()) : splitShardIds.remove(route.shardId());
+        foreignStores.recordRouteChange(shard, route);
         shard.generation = route.generation();
         shard.groupId = route.groupId();
         shard.streamId = streamId;
@@ -187,11 +193,15 @@ public final class RoutingTable {
         Group group = known != null ? known : new Group(route, nowNanos);
         groupsById.put(route.groupId(), group);
         group.streamId = streamId;
+        int nodeCount = nodesByPeer.size();
         group.setRoute(
                 route,
                 (member, role) -> nodesByPeer.computeIfAbsent(
                         environment.getPeer(member.nodeId(), member.address()),
                         peer -> new Node(peer, group, role, nowNanos)));
+        if (nodesByPeer.size() > nodeCount) {
+            foreignStores.recordNewNode();
+        }
         for (Role role : Role.values()) {
             group.getNode(role).distance = Distance.computeDistance(
                     environment.getLocation(),

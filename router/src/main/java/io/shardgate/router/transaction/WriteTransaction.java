@@ -62,7 +62,7 @@ final class WriteTransaction {
                 new CommitDecision(attempt.homeKey(), List.of()),
                 List.of(),
                 result -> callback.accept(
-                        CommitCommands.isRetryError(result.reply()) ? failure : result.asTransactionResult()));
+                        CommitCommands.isRetryError(result.reply()) ? failure : result.asTransactionResult(List.of())));
     }
 
     private void decideAttempt(Attempt attempt, List<CallResult> votes) {
@@ -73,7 +73,7 @@ final class WriteTransaction {
             replies.add(vote.reply());
         }
         CommitDecision decision = new CommitDecision(attempt.homeKey(), participants);
-        sendDecide(attempt, decision, replies, result -> handleDecideResult(attempt.attemptId(), decision, result));
+        sendDecide(attempt, decision, replies, result -> handleDecideResult(attempt.attemptId(), decision, votes, result));
     }
 
     private void sendDecide(
@@ -86,7 +86,7 @@ final class WriteTransaction {
                 resultHandler);
     }
 
-    private void handleDecideResult(byte[] attemptId, CommitDecision decision, CallResult result) {
+    private void handleDecideResult(byte[] attemptId, CommitDecision decision, List<CallResult> votes, CallResult result) {
         byte[] reply = result.reply();
         if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
             attempts.resolver.applyDecision(attemptId, decision, () -> {});
@@ -99,7 +99,7 @@ final class WriteTransaction {
         if (CommitCommands.isRetryError(reply)) {
             attempts.scheduleRetry(reply, this::startAttempt);
         } else {
-            callback.accept(result.withReply(reply).asTransactionResult());
+            callback.accept(result.withReply(reply).asTransactionResult(votes));
         }
     }
 }

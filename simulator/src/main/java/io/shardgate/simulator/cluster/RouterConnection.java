@@ -1,5 +1,6 @@
 package io.shardgate.simulator.cluster;
 
+import java.util.ArrayList;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.netty.buffer.Unpooled;
@@ -26,7 +27,7 @@ public final class RouterConnection {
     private final ArrayDeque<Consumer<Reply>> callbacks = new ArrayDeque<>();
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
-    private OptionalInt announcedShardId = OptionalInt.empty();
+    private final List<Integer> announcedShardIds = new ArrayList<>();
     private long replyTimeoutNanos = 2 * SECOND;
 
     /** Commands that are sent at the same time arrive as one packet. */
@@ -90,8 +91,8 @@ public final class RouterConnection {
     }
 
     /** Returns the last child that the router has announced. */
-    public OptionalInt findAnnouncedShardId() {
-        return announcedShardId;
+    public List<Integer> listAnnouncedShardIds() {
+        return List.copyOf(announcedShardIds);
     }
 
     public void closeConnection() {
@@ -124,8 +125,7 @@ public final class RouterConnection {
             if (parser.isPush()) {
                 Reply push = Reply.convertValue(parser.readValue());
                 if (push.getElement(0).getText().equals("shard")) {
-                    announcedShardId =
-                            OptionalInt.of(Integer.parseInt(push.getElement(1).getText()));
+                    announcedShardIds.add(Integer.parseInt(push.getElement(1).getText()));
                 }
                 continue;
             }

@@ -180,7 +180,7 @@ public final class Session {
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     token = entries.raiseEntry(
-                                    connection.findAnnouncedShardId().orElse(request.player.shardId),
+                                    connection.listAnnouncedShardIds().stream().reduce(request.player.shardId, Math::max),
                                     Long.parseLong(reply.getElement(1).getText()))
                             .toString();
                     finish.accept(reply.getElement(2));

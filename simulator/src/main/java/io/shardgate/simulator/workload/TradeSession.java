@@ -24,10 +24,10 @@ final class TradeSession {
         this.random = random;
     }
 
-    /** {@code requestId} is empty for a read, and {@code shardId} is that of the command's first key. */
-    void sendCommand(RouterHost router, int shardId, String requestId, List<String> command, Consumer<Reply> callback) {
-        if (!token.equals(SessionToken.NEW) && random.nextBoolean(0.3) && !hasChildEntry()) {
-            sendCall(router, shardId, requestId, command, callback);
+    /** {@code requestId} is empty for a read, and {@code home} has the command's first key. */
+    void sendCommand(RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
+        if (!token.equals(SessionToken.NEW) && random.nextBoolean(0.3)) {
+            sendCall(router, home, requestId, command, callback);
             return;
         }
         List<String> arguments = new ArrayList<>(List.of("SESSION", token));
@@ -40,10 +40,10 @@ final class TradeSession {
     }
 
     private void sendCall(
-            RouterHost router, int shardId, String requestId, List<String> command, Consumer<Reply> callback) {
+            RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(US_ASCII));
         List<String> arguments =
-                new ArrayList<>(List.of("CALL", "1", Long.toString(entries.getSequence(shardId)), "0", requestId));
+                new ArrayList<>(List.of("CALL", "1", Long.toString(entries.findMaxSequence(home::isInShard)), "0", requestId));
         arguments.addAll(command);
         RouterConnection connection = new RouterConnection(router);
         Consumer<Reply> finish = reply -> {
@@ -51,20 +51,15 @@ final class TradeSession {
             callback.accept(reply);
         };
         connection.sendUnlessFailed(
-                List.of("MULTIPLEX", "POOLS", "TRANSACTIONS"),
+                List.of("MULTIPLEX", "POOLS", "TRANSACTIONS", "SPLITS"),
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     long encodedSequence = Long.parseLong(reply.getElement(1).getText());
+                    int shardId = connection.listAnnouncedShardIds().stream().filter(home::isInShard).reduce(home.shardId, Math::max);
                     SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
-                    token = (CallSequences.dropsOtherEntries(encodedSequence) ? raised.retainEntry(shardId) : raised)
+                    token = (CallSequences.dropsOtherEntries(encodedSequence) ? raised.foldOtherEntries(shardId) : raised)
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));
-    }
-
-    /** {@link #sendCall} uses only the entries of root shards. */
-    private boolean hasChildEntry() {
-        return SessionToken.parseToken(token.getBytes(US_ASCII)).findMaxSequence(shardId -> !ShardIds.isRoot(shardId))
-                != SessionToken.NO_SEQUENCE;
     }
 }

@@ -175,7 +175,7 @@ public final class TradeWorkload {
             RouterConnection.sendSingleCommand(chooseRouter(), command, handler);
         } else {
             session.sendCommand(
-                    chooseRouter(), traders.get(1 - trade.number % 2).shardId, trade.requestId, command, handler);
+                    chooseRouter(), traders.get(1 - trade.number % 2), trade.requestId, command, handler);
         }
     }
 
@@ -211,7 +211,7 @@ public final class TradeWorkload {
         if (isPlain) {
             RouterConnection.sendSingleCommand(chooseRouter(), command, handler);
         } else {
-            session.sendCommand(chooseRouter(), first.shardId, "", command, handler);
+            session.sendCommand(chooseRouter(), first, "", command, handler);
         }
     }
 

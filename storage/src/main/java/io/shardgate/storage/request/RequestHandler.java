@@ -80,8 +80,7 @@ public final class RequestHandler {
     private final TransitGuard transitGuard = new TransitGuard();
     private final UnloggedPlainWrites plainWrites = new UnloggedPlainWrites();
 
-    /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
-    private final Map<Integer, Long> announcedFloorsByShardId = new HashMap<>();
+    private final AnnouncedFloors announcedFloors;
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -93,6 +92,7 @@ public final class RequestHandler {
         this.context = context;
         this.data = data;
         this.roles = roles;
+        this.announcedFloors = new AnnouncedFloors(data);
         this.ages = new RequestAges(context.environment());
         StorageSettings settings = context.settings();
         CommandEngine engine = new CommandEngine(
@@ -185,16 +185,10 @@ public final class RequestHandler {
     }
 
     public void handlePing(Peer sender, Ping ping) {
-        ReadFloor floor = ping.floor();
-        if (floor != null && floor.clusterId() == data.member().getClusterId()) {
-            // This member may have yet to apply the split.
-            ShardIds.streamPath(floor.shardId())
-                    .forEach(shardId -> announcedFloorsByShardId.merge(shardId, floor.sequence(), Math::max));
-        }
         if (ping.abandonedCallId() != 0) {
             plainWrites.recordAbandonment(sender, ping.abandonedCallId());
         }
-        sender.sendMessage(new PingReply(ping.pingId()));
+        sender.sendMessage(new PingReply(ping.pingId(), 0, announcedFloors.recordFloor(ping)));
     }
 
     public void startServing(Primary primary, ShardAccess access) {
@@ -466,7 +460,7 @@ public final class RequestHandler {
         ShardState shard = data.state().findShard(request.shardId());
         Role role = roles.getRole();
         call.floorSequence =
-                Math.max(request.floorSequence(), announcedFloorsByShardId.getOrDefault(request.shardId(), 0L));
+                Math.max(request.floorSequence(), announcedFloors.getFloor(request.shardId()));
         if (isMovedAway(shard, request)) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (!roles.isReadable()) {
