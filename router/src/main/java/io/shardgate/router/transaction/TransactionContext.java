@@ -50,7 +50,7 @@ record TransactionContext(
         ShardRequest request = new ShardRequest(
                 shardId,
                 command,
-                shardId == computeShardId(requireNonNull(transaction.command().findFirstKey()))
+                routes.getPools().computeClusterSlot(key) == routes.getPools().computeClusterSlot(requireNonNull(transaction.command().findFirstKey()))
                         ? transaction.tokenSequence()
                         : NO_SEQUENCE,
                 NO_SEQUENCE,
