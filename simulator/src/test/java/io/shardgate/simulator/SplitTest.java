@@ -18,6 +18,7 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry;
 import java.io.IOException;
 import java.util.List;
@@ -198,6 +199,21 @@ class SplitTest extends SplitFixture {
         assertThat(fetchShardIds()).isEqualTo(shardIds).hasSize(3);
         assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
         scenario.checkRecovery();
+    }
+
+    @Test
+    void emptyCoordinatorsLearnASplitWhoseGroupWasRemoved() {
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.completeSplit(0);
+        scenario.completeMove(LOWER_ID, 1);
+        scenario.completeMove(UPPER_ID, 1);
+        scenario.cluster.runCommand(new AdminCommand.RemoveGroup(0), AdminResult.Done.class);
+        scenario.cluster.getGroupHosts(0).forEach(Host::killProcess);
+
+        rebuildCoordinators();
+
+        assertThat(fetchShardIds()).containsExactly(LOWER_ID, UPPER_ID);
+        assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
     }
 
     @Test

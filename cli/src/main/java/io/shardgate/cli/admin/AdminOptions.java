@@ -10,6 +10,7 @@ import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
@@ -57,6 +58,10 @@ public final class AdminOptions {
 
     void printSummary(String summary) {
         output.printSummary(summary);
+    }
+
+    void printResult(Supplier<JsonNode> jsonFactory, Supplier<String> textFactory) {
+        output.printResult(jsonFactory, textFactory);
     }
 
     void printResult(JsonNode json, String text) {
