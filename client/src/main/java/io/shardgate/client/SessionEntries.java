@@ -1,8 +1,8 @@
 package io.shardgate.client;
 
-import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import java.util.Arrays;

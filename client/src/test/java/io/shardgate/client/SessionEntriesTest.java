@@ -1,7 +1,7 @@
 package io.shardgate.client;
 
-import static io.shardgate.protocol.FoldedSequences.foldSequence;
 import static io.shardgate.client.SessionEntries.MAX_IDLE_ENTRY_COUNT;
+import static io.shardgate.protocol.FoldedSequences.foldSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -32,7 +32,8 @@ class SessionEntriesTest {
         entries.invalidateOtherEntries(1);
         entries.raiseEntry(3, 10, earlierCall);
 
-        assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence)).containsExactly(10L, foldSequence(10), foldSequence(10));
+        assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence))
+                .containsExactly(10L, foldSequence(10), foldSequence(10));
         completeCall(3, 11);
         assertThat(entries.getSequence(3)).isEqualTo(11);
     }

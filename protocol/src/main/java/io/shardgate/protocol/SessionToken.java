@@ -162,7 +162,8 @@ public final class SessionToken {
         }
         int end = getEntriesEnd();
         int entryStart = findEntry(shardId);
-        long oldSequence = entryStart == end ? NO_SEQUENCE : FoldedSequences.discardIfFolded(readVarint(skipVarint(entryStart)));
+        long oldSequence =
+                entryStart == end ? NO_SEQUENCE : FoldedSequences.discardIfFolded(readVarint(skipVarint(entryStart)));
         boolean isRecent = end - entryStart < MAX_ENTRIES_LENGTH / 2;
         if (sequence == NO_SEQUENCE || (sequence <= oldSequence && isRecent)) {
             return this;

@@ -1,7 +1,5 @@
 package io.shardgate.router;
 
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -47,6 +45,8 @@ import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.TrafficReporter;
 import io.shardgate.router.transaction.TransactionPlan;
 import io.shardgate.router.transaction.Transactions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -207,8 +207,10 @@ public final class Router implements StateMachine {
 
     /** Runs {@code callback} once {@link FloorAnnouncer} has announced each sequence that {@code result} reflects. */
     public void announceFloors(CallResult result, Runnable callback) {
-        List<ReadFloor> floors = new ArrayList<>(List.of(new ReadFloor(getClusterId(), result.shardId(), result.sequence())));
-        result.participants().forEach(part -> floors.add(new ReadFloor(getClusterId(), part.shardId(), part.sequence())));
+        List<ReadFloor> floors =
+                new ArrayList<>(List.of(new ReadFloor(getClusterId(), result.shardId(), result.sequence())));
+        result.participants()
+                .forEach(part -> floors.add(new ReadFloor(getClusterId(), part.shardId(), part.sequence())));
         floorAnnouncer.announceFloors(floors, callback);
     }
 

@@ -1,18 +1,18 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.MoveMessage.ImportStatus;
-import io.shardgate.simulator.runtime.Envelope;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.shardgate.core.message.Message;
-import io.shardgate.core.message.DataMessage.DataRequest;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.storage.log.ControlEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,8 @@ class ErrorSequenceMoveTest {
         scenario.completeMove(0, 1);
         scenario.runForMillis(1_000);
         causeError();
-        List<Envelope> floors = scenario.recordMessages(envelope -> envelope.message() instanceof Ping ping && ping.floor() != null);
+        List<Envelope> floors =
+                scenario.recordMessages(envelope -> envelope.message() instanceof Ping ping && ping.floor() != null);
 
         assertThat(scenario.runCommand("SESSION", token, "GET", "k").getText()).contains(" token=");
 

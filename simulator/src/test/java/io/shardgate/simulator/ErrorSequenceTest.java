@@ -109,7 +109,8 @@ class ErrorSequenceTest {
 
         assertThat(scenario.awaitFirst(scenario.probeRead(scenario.getAsyncFollower(0), getSequence(token))))
                 .isInstanceOfSatisfying(
-                        DataReply.class, reply -> assertThat(reply.sequence()).isGreaterThanOrEqualTo(getSequence(token)));
+                        DataReply.class,
+                        reply -> assertThat(reply.sequence()).isGreaterThanOrEqualTo(getSequence(token)));
         assertExcludesLaggingFollower(getSequence(raisedToken));
         assertReadsNewValueOnAnotherRouter(raisedToken);
     }

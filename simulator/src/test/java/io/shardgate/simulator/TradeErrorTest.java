@@ -21,7 +21,8 @@ class TradeErrorTest extends TradeFixture {
         assertThat(scenario.awaitFirst(scenario.probeRead(follower, sequence))).isInstanceOf(DataReply.class);
 
         String trade = "TXN 3 SET %s sword 3 HDEL %s sword".formatted(buyerKey, sellerKey);
-        assertThat(runLine("SESSION " + token + " REQID a " + trade).getText()).matches("TXNABORT 1 WRONGTYPE .* token=\\S+");
+        assertThat(runLine("SESSION " + token + " REQID a " + trade).getText())
+                .matches("TXNABORT 1 WRONGTYPE .* token=\\S+");
 
         List<Message> answers = scenario.probeRead(follower, sequence);
         scenario.runForMillis(100);

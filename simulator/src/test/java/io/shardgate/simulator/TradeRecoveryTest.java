@@ -1,16 +1,16 @@
 package io.shardgate.simulator;
 
-import io.shardgate.protocol.FoldedSequences;
-import io.shardgate.simulator.cluster.Reply;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TradeRecoveryTest extends RecoveryFixture {
     private final String otherKey =
@@ -68,7 +68,8 @@ class TradeRecoveryTest extends RecoveryFixture {
 
         recoverFrom(survivor, lag);
 
-        assertThat(scenario.runCommand("SESSION", token, "GET", otherKey).isError()).isFalse();
+        assertThat(scenario.runCommand("SESSION", token, "GET", otherKey).isError())
+                .isFalse();
         assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
         assertThat(readCounter("NEW").getElement(1).isNull()).isTrue();
     }
@@ -83,7 +84,9 @@ class TradeRecoveryTest extends RecoveryFixture {
 
         String token = runTrade(
                 lostToken,
-                isShardParticipant ? key + ":gift" : scenario.players.getShardPlayers(1).getLast().getProfileKey());
+                isShardParticipant
+                        ? key + ":gift"
+                        : scenario.players.getShardPlayers(1).getLast().getProfileKey());
 
         assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
     }
@@ -104,7 +107,19 @@ class TradeRecoveryTest extends RecoveryFixture {
     /** Returns the token of a trade whose home is in shard 1. */
     private String runTrade(String token, String participantKey) {
         return scenario.runCommand(
-                        "SESSION", token, "REQID", "trade", "TXN", "3", "SET", otherKey, "1", "3", "SET", participantKey, "traded")
+                        "SESSION",
+                        token,
+                        "REQID",
+                        "trade",
+                        "TXN",
+                        "3",
+                        "SET",
+                        otherKey,
+                        "1",
+                        "3",
+                        "SET",
+                        participantKey,
+                        "traded")
                 .getElement(0)
                 .getText();
     }

@@ -1,8 +1,8 @@
 package io.shardgate.core.message;
 
-import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.SurveyMessage.MemberLatency;
+import io.shardgate.core.topology.ShardRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ public sealed interface TimingMessage extends Message {
             @Tag(1) long pingId,
             @Tag(2) @Nullable ReadFloor floor,
             @Tag(3) long abandonedCallId,
-            @Tag(4) boolean needsStoredShardIds) implements TimingMessage {
+            @Tag(4) boolean needsStoredShardIds)
+            implements TimingMessage {
         public Ping(long pingId, @Nullable ReadFloor floor, long abandonedCallId) {
             this(pingId, floor, abandonedCallId, false);
         }
@@ -53,7 +54,10 @@ public sealed interface TimingMessage extends Message {
 
     /** {@code routerTimeMillis} is the clock that a router puts in its writes, or 0 from a member. {@code stores} answers a floor. */
     @Tag(331)
-    record PingReply(@Tag(1) long pingId, @Tag(2) long routerTimeMillis, @Tag(3) @Nullable StoreReport stores) implements TimingMessage {
+    record PingReply(
+            @Tag(1) long pingId,
+            @Tag(2) long routerTimeMillis,
+            @Tag(3) @Nullable StoreReport stores) implements TimingMessage {
         public PingReply(long pingId, long routerTimeMillis) {
             this(pingId, routerTimeMillis, null);
         }

@@ -310,7 +310,8 @@ final class MultiplexedCalls {
     private long computeEntry(CallResult result, long tokenSequence) {
         // Any other client keeps the higher of its entry and the new one.
         boolean replacesFoldedEntry = supportsTransactions && !isFolding(result.shardId());
-        long entry = result.computeTokenEntry(replacesFoldedEntry ? FoldedSequences.discardIfFolded(tokenSequence) : tokenSequence);
+        long entry = result.computeTokenEntry(
+                replacesFoldedEntry ? FoldedSequences.discardIfFolded(tokenSequence) : tokenSequence);
         return entry != NO_SEQUENCE && isFolding(result.shardId())
                 ? FoldedSequences.foldSequence(
                         tokenSequence, router.getEnvironment().getWallClockMillis())
@@ -415,7 +416,8 @@ final class MultiplexedCalls {
             } else if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(FoldedSequences.discardIfFolded(tokenSequence));
+                boolean dropsEntries = supportsTransactions
+                        && result.dropsOtherEntries(FoldedSequences.discardIfFolded(tokenSequence));
                 announceParticipants(callId, result.participants());
                 announceShard(result.shardId());
                 writeReply(

@@ -1,8 +1,8 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
@@ -51,8 +51,8 @@ final class SessionReplies {
         }
         long entry = getEntry(session.token(), result);
         boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
-        boolean dropsEntries = result.dropsOtherEntries(entry)
-                && session.token().hasOtherUnfoldedEntry(result.shardId());
+        boolean dropsEntries =
+                result.dropsOtherEntries(entry) && session.token().hasOtherUnfoldedEntry(result.shardId());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }

@@ -1,11 +1,11 @@
 package io.shardgate.router.dispatch;
 
-import java.util.List;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.ShardIds;
+import java.util.List;
 
 /**
  * The outcome of a {@link ShardRequest}.
@@ -16,7 +16,13 @@ import io.shardgate.protocol.ShardIds;
  * @param shardId the shard under which a session records {@code sequence}, which a split may have changed since the request
  * @param participants those of a transaction on several slots
  */
-public record CallResult(Status status, byte[] reply, long sequence, long transactionSequence, int shardId, List<Participant> participants) {
+public record CallResult(
+        Status status,
+        byte[] reply,
+        long sequence,
+        long transactionSequence,
+        int shardId,
+        List<Participant> participants) {
     /** The sequence at which a transaction has read or locked a shard. */
     public record Participant(int shardId, long sequence) {}
 

@@ -112,7 +112,8 @@ public final class FloorAnnouncer {
                 round.unconfirmedNodes().add(node);
             }
             if (node.health == Node.Health.RESPONSIVE || node.peer.isWritable()) {
-                node.peer.sendMessage(new Ping(pingId, announcement.floor, 0, round.foreignNodes().contains(node)));
+                node.peer.sendMessage(new Ping(
+                        pingId, announcement.floor, 0, round.foreignNodes().contains(node)));
             }
         }
         long startNanos = environment.getNanoTime();

@@ -1,6 +1,5 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.protocol.FoldedSequences;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -8,6 +7,7 @@ import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
@@ -427,7 +427,10 @@ public final class RequestDispatcher {
                 request.generation,
                 request.term,
                 FoldedSequences.encodeForNode(shardRequest.tokenSequence()),
-                shardRequest.isFresh() || (request.isFreshRead && (request.shardId != shardRequest.shardId() || FoldedSequences.isFolded(shardRequest.tokenSequence()))),
+                shardRequest.isFresh()
+                        || (request.isFreshRead
+                                && (request.shardId != shardRequest.shardId()
+                                        || FoldedSequences.isFolded(shardRequest.tokenSequence()))),
                 request.requestId,
                 shardRequest.command().arguments(),
                 shardRequest.floorSequence(),

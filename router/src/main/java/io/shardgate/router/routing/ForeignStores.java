@@ -64,7 +64,8 @@ public final class ForeignStores {
         boolean hasFormerOwner = routes.getShard(shardId).generation > 1;
         if (hasMissedGeneration && hasFormerOwner) {
             hasMissedGeneration = false;
-            routes.listGroups().forEach(group -> group.listNodes().forEach(node -> changeStores(node).isUnknown = true));
+            routes.listGroups()
+                    .forEach(group -> group.listNodes().forEach(node -> changeStores(node).isUnknown = true));
         }
         storesByNode.keySet().removeIf(node -> !isMember(node));
         return storesByNode.entrySet().stream()

@@ -1,9 +1,9 @@
 package io.shardgate.router.routing;
 
-import java.util.List;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiFunction;
 
 /** The newest known route of a storage group, resolved to nodes, and its lag state. */

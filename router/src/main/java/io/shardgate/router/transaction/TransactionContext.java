@@ -50,7 +50,10 @@ record TransactionContext(
         ShardRequest request = new ShardRequest(
                 shardId,
                 command,
-                routes.getPools().computeClusterSlot(key) == routes.getPools().computeClusterSlot(requireNonNull(transaction.command().findFirstKey()))
+                routes.getPools().computeClusterSlot(key)
+                                == routes.getPools()
+                                        .computeClusterSlot(requireNonNull(
+                                                transaction.command().findFirstKey()))
                         ? transaction.tokenSequence()
                         : NO_SEQUENCE,
                 NO_SEQUENCE,

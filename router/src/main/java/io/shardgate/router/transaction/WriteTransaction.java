@@ -73,7 +73,8 @@ final class WriteTransaction {
             replies.add(vote.reply());
         }
         CommitDecision decision = new CommitDecision(attempt.homeKey(), participants);
-        sendDecide(attempt, decision, replies, result -> handleDecideResult(attempt.attemptId(), decision, votes, result));
+        sendDecide(
+                attempt, decision, replies, result -> handleDecideResult(attempt.attemptId(), decision, votes, result));
     }
 
     private void sendDecide(
@@ -86,7 +87,8 @@ final class WriteTransaction {
                 resultHandler);
     }
 
-    private void handleDecideResult(byte[] attemptId, CommitDecision decision, List<CallResult> votes, CallResult result) {
+    private void handleDecideResult(
+            byte[] attemptId, CommitDecision decision, List<CallResult> votes, CallResult result) {
         byte[] reply = result.reply();
         if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
             attempts.resolver.applyDecision(attemptId, decision, () -> {});

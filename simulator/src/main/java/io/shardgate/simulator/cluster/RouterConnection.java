@@ -1,6 +1,5 @@
 package io.shardgate.simulator.cluster;
 
-import java.util.ArrayList;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.netty.buffer.Unpooled;
@@ -12,8 +11,8 @@ import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -181,7 +181,8 @@ public final class Session {
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     token = entries.raiseEntry(
-                                    connection.listAnnouncedShardIds().stream().reduce(request.player.shardId, Math::max),
+                                    connection.listAnnouncedShardIds().stream()
+                                            .reduce(request.player.shardId, Math::max),
                                     Long.parseLong(reply.getElement(1).getText()))
                             .toString();
                     finish.accept(reply.getElement(2));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.SessionToken;
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
@@ -42,8 +41,8 @@ final class TradeSession {
     private void sendCall(
             RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(US_ASCII));
-        List<String> arguments =
-                new ArrayList<>(List.of("CALL", "1", Long.toString(entries.findMaxSequence(home::isInShard)), "0", requestId));
+        List<String> arguments = new ArrayList<>(
+                List.of("CALL", "1", Long.toString(entries.findMaxSequence(home::isInShard)), "0", requestId));
         arguments.addAll(command);
         RouterConnection connection = new RouterConnection(router);
         Consumer<Reply> finish = reply -> {
@@ -55,9 +54,13 @@ final class TradeSession {
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     long encodedSequence = Long.parseLong(reply.getElement(1).getText());
-                    int shardId = connection.listAnnouncedShardIds().stream().filter(home::isInShard).reduce(home.shardId, Math::max);
+                    int shardId = connection.listAnnouncedShardIds().stream()
+                            .filter(home::isInShard)
+                            .reduce(home.shardId, Math::max);
                     SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
-                    token = (CallSequences.dropsOtherEntries(encodedSequence) ? raised.foldOtherEntries(shardId) : raised)
+                    token = (CallSequences.dropsOtherEntries(encodedSequence)
+                                    ? raised.foldOtherEntries(shardId)
+                                    : raised)
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));

@@ -174,8 +174,7 @@ public final class TradeWorkload {
         if (trade.requestId.isEmpty()) {
             RouterConnection.sendSingleCommand(chooseRouter(), command, handler);
         } else {
-            session.sendCommand(
-                    chooseRouter(), traders.get(1 - trade.number % 2), trade.requestId, command, handler);
+            session.sendCommand(chooseRouter(), traders.get(1 - trade.number % 2), trade.requestId, command, handler);
         }
     }
 
