@@ -11,8 +11,8 @@ import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ public final class RouterConnection {
     private final ArrayDeque<Consumer<Reply>> callbacks = new ArrayDeque<>();
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
-    private OptionalInt announcedShardId = OptionalInt.empty();
+    private final List<Integer> announcedShardIds = new ArrayList<>();
     private long replyTimeoutNanos = 2 * SECOND;
 
     /** Commands that are sent at the same time arrive as one packet. */
@@ -90,8 +90,8 @@ public final class RouterConnection {
     }
 
     /** Returns the last child that the router has announced. */
-    public OptionalInt findAnnouncedShardId() {
-        return announcedShardId;
+    public List<Integer> listAnnouncedShardIds() {
+        return List.copyOf(announcedShardIds);
     }
 
     public void closeConnection() {
@@ -124,8 +124,7 @@ public final class RouterConnection {
             if (parser.isPush()) {
                 Reply push = Reply.convertValue(parser.readValue());
                 if (push.getElement(0).getText().equals("shard")) {
-                    announcedShardId =
-                            OptionalInt.of(Integer.parseInt(push.getElement(1).getText()));
+                    announcedShardIds.add(Integer.parseInt(push.getElement(1).getText()));
                 }
                 continue;
             }
