@@ -62,11 +62,16 @@ public final class ArchiveVerifier {
         return new Result(names, objectCount, List.copyOf(problems));
     }
 
-    /** Numbers are consecutive, and the retention deletes only the oldest points. */
-    private void findDeletedPoints(List<PointName> names) {
+    /** Numbers are consecutive, and the retention deletes only the oldest points. It records them before it does. */
+    private void findDeletedPoints(List<PointName> names) throws IOException {
+        long firstKeptNumber = archive.readFirstKeptNumber();
+        if (!names.isEmpty() && names.getFirst().number() > firstKeptNumber) {
+            problems.add("the points from number=" + firstKeptNumber + " to before " + names.getFirst().formatName()
+                    + " are missing, and have not expired");
+        }
         for (int index = 1; index < names.size() && problems.size() < MAX_PROBLEM_COUNT; index++) {
             PointName previous = names.get(index - 1);
-            if (names.get(index).number() > previous.number() + 1) {
+            if (names.get(index).number() > Math.max(firstKeptNumber, previous.number() + 1)) {
                 problems.add("the points between " + previous.formatName() + " and "
                         + names.get(index).formatName() + " are missing");
             }

@@ -159,6 +159,25 @@ class ArchiveTest {
         assertThat(listProblems()).singleElement().asString().contains("1-1000.consistent", "3-3000.consistent");
     }
 
+    @Test
+    void verifierDistinguishesDeletedOldestPointsFromExpiredOnes() throws IOException {
+        for (int index = 1; index <= 8; index++) {
+            writePoint(20_000L * index, writeChain(1, 1));
+        }
+        deleteOldestPoint();
+        assertThat(listProblems()).singleElement().asString().contains("number=1 ", "2-40000.consistent");
+
+        assertThat(Retention.deleteExpiredObjects(archive, SETTINGS)).hasSize(4);
+        assertThat(listProblems()).isEmpty();
+
+        deleteOldestPoint();
+        assertThat(listProblems()).singleElement().asString().contains("number=5 ", "6-120000.consistent");
+    }
+
+    private void deleteOldestPoint() throws IOException {
+        Files.delete(directory.resolve("1/points").resolve(archive.listPoints().getFirst().formatName()));
+    }
+
     private List<String> listProblems() throws IOException {
         return ArchiveVerifier.verifyArchive(archive, _ -> {}).problems();
     }

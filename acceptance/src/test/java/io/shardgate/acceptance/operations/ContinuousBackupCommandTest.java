@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,18 @@ class ContinuousBackupCommandTest {
             Files.move(parent.resolve("unmounted"), directory.resolve("clusters"));
             waitForRestorePoint(cluster);
 
+            cluster.runCommand("backup", "verify", "--from", url).assertSuccess();
+            Path copy = parent.resolve("outdated");
+            // Points are copied first, so that the copy has each object that they need.
+            String clusterName = DurableFiles.listDirectory(directory.resolve("clusters")).getFirst().getFileName().toString();
+            for (String name : List.of("clusters", clusterName + "/points", clusterName + "/shards")) {
+                copyObjects(directory.resolve(name), copy.resolve(name));
+            }
+            waitForRestorePoint(cluster);
+            assertThat(runShardgate("backup", "verify", "--from", "file://" + copy).assertSuccess().stdout())
+                    .contains("The newest restore point is ");
+            cluster.runCommand("backup", "verify", "--from", "file://" + copy).assertFailure("lacks the newest restore points");
+
             cluster.runCommand("backup", "stop").assertSuccess();
             assertThat(fetchStatus(cluster).get("running").asBoolean()).isFalse();
         }
@@ -52,6 +66,19 @@ class ContinuousBackupCommandTest {
             Files.delete(segment);
             runShardgate("backup", "verify", "--from", url)
                     .assertFailure(directory.relativize(segment).toString());
+        }
+    }
+
+    /** Omits the temporary files of running uploads. */
+    private static void copyObjects(Path source, Path target) throws IOException {
+        Files.createDirectories(target);
+        for (Path path : DurableFiles.listDirectory(source)) {
+            Path name = path.getFileName();
+            if (Files.isDirectory(path)) {
+                copyObjects(path, target.resolve(name));
+            } else if (!name.toString().startsWith(".")) {
+                Files.copy(path, target.resolve(name));
+            }
         }
     }
 

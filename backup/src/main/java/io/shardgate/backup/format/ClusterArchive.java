@@ -24,6 +24,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final RecordCodec<CheckpointIndex> INDEX_CODEC = new RecordCodec<>(CheckpointIndex.class);
     private static final String MARKER_DIRECTORY = "clusters";
     private static final String POINT_DIRECTORY = "points";
+    private static final String EXPIRATION_DIRECTORY = "expirations";
     private static final String ABOVE_ALL_NAMES = "~";
 
     /** Writes the cluster's marker, after which other processes can open the archive. */
@@ -114,8 +115,20 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         return INDEX_CODEC.decodeRecord(readObject(name.formatPath("index")));
     }
 
+    /** Records {@code number} first, so that a missing point below it is known to have expired. */
     public void deletePointsBefore(long number) throws IOException {
+        writeObject(EXPIRATION_DIRECTORY + "/" + formatNumber(number), new byte[0]);
         deleteObjectsBefore(POINT_DIRECTORY, number);
+        deleteObjectsBefore(EXPIRATION_DIRECTORY, number);
+    }
+
+    /** Returns the lowest point number that {@link #deletePointsBefore} has left. */
+    public long readFirstKeptNumber() throws IOException {
+        return store.listObjects(formatName(EXPIRATION_DIRECTORY), formatNumber(0), ABOVE_ALL_NAMES).stream()
+                .filter(name -> name.matches("0\\d{18}"))
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(1);
     }
 
     /** Deletes what no chain needs that begins at {@code firstSequence} or later. */

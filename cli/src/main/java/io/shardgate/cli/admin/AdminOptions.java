@@ -36,6 +36,10 @@ public final class AdminOptions {
         output.printSummary(executeCommand(command, AdminResult.Done.class).summary());
     }
 
+    boolean isClusterSpecified() {
+        return cluster.isSpecified();
+    }
+
     boolean isLocalRouter(String nodeId) {
         LocalCluster localCluster = cluster.findLocalCluster();
         return localCluster != null

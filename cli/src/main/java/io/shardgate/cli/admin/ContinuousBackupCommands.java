@@ -1,9 +1,9 @@
 package io.shardgate.cli.admin;
 
 import io.shardgate.backup.ArchiveVerifier;
+import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
-import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.AdminCommand;
@@ -15,6 +15,7 @@ import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.transport.Deadline;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -138,27 +139,53 @@ final class ContinuousBackupCommands {
         private ArchiveOptions archive;
 
         @Mixin
-        private Output output;
+        private AdminOptions admin;
 
         @Override
         public Integer call() throws IOException {
+            ClusterArchive clusterArchive = archive.openArchive();
+            long expectedMillis = admin.isClusterSpecified() ? fetchLatestMillis(clusterArchive.clusterId()) : 0;
             ArchiveVerifier.Result result = ArchiveVerifier.verifyArchive(
-                    archive.openArchive(), count -> ProgressLine.TERMINAL.showText("Reading object " + count));
+                    clusterArchive, count -> ProgressLine.TERMINAL.showText("Reading object " + count));
             ProgressLine.TERMINAL.eraseLine();
             RestoreWindow window = RestoreWindow.fromPoints(result.points());
-            List<String> problems =
-                    window.latestMillis() == 0 ? List.of("the archive has no restore point") : result.problems();
+            List<String> problems = new ArrayList<>(
+                    window.latestMillis() == 0 ? List.of("the archive has no restore point") : result.problems());
+            if (window.latestMillis() < expectedMillis
+                    && result.points().stream().noneMatch(point -> point.timeMillis() == expectedMillis)) {
+                problems.add("the archive lacks the newest restore points: the cluster has written one with time="
+                        + RestoreWindow.formatTime(expectedMillis));
+            }
             ObjectNode json =
                     window.createJson().put("intact", problems.isEmpty()).put("objectCount", result.objectCount());
             problems.forEach(json.putArray("problems")::add);
-            output.printResult(
+            String ageText = "";
+            if (window.latestMillis() != 0) {
+                long ageMillis = Math.max(0, System.currentTimeMillis() - window.latestMillis());
+                json.put("latestRestoreAgeMillis", ageMillis);
+                ageText = "\nThe newest restore point is " + Units.formatDuration(Duration.ofMillis(ageMillis)) + " old"
+                        + (expectedMillis == 0 ? ". Only a cluster with a running backup can show that no later one was deleted." : "");
+            }
+            admin.printResult(
                     json,
                     "The archive is " + (problems.isEmpty() ? "intact" : "not intact") + ": " + result.objectCount()
-                            + " objects, " + window.formatText());
+                            + " objects, " + window.formatText() + ageText);
             if (!problems.isEmpty()) {
                 throw new CliException(String.join("\n", problems));
             }
             return 0;
+        }
+
+        /** Returns the time of the last restore point that the cluster has written, or 0 if its backup is not running. */
+        private long fetchLatestMillis(long clusterId) {
+            try (AdminSession session = admin.openSession()) {
+                requireBackupLevel(session);
+                if (session.getStatus().clusterId() != clusterId) {
+                    throw new CliException("the archive is of clusterId=" + Long.toHexString(clusterId)
+                            + ", but the cluster has clusterId=" + Long.toHexString(session.getStatus().clusterId()));
+                }
+                return fetchStatus(session).latestRestoreMillis();
+            }
         }
     }
 

@@ -56,6 +56,12 @@ final class BlockBackups implements AutoCloseable {
         }
     }
 
+    /** Returns whether a copy is of a segment that {@code segments} lacks. */
+    boolean hasCopyOfOtherSegment(List<Segment> segments) throws IOException {
+        return readBackups().stream()
+                .anyMatch(backup -> segments.stream().noneMatch(segment -> segment.salt() == backup.salt()));
+    }
+
     /** Durably replaces both copies, because one may be of a torn batch. The block of {@code backup} must be durable. */
     void resetBackups(Backup backup) throws IOException {
         if (!DurableFiles.isPresent(path) || Files.size(path) != SLOT_COUNT * SLOT_BYTES) {

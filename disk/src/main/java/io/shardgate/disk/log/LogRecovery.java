@@ -63,8 +63,16 @@ final class LogRecovery {
     /** Returns the index of the segments among {@code paths}, and changes no file. */
     static LogIndex inspectLog(SegmentIo io, List<Path> paths) throws IOException {
         LogIndex index = new LogIndex();
-        List<SegmentScan> scans = scanSegments(io, readHeaders(io, paths, new ArrayList<>()), Long.MAX_VALUE);
+        List<Segment> segments = readHeaders(io, paths, new ArrayList<>());
+        List<SegmentScan> scans = scanSegments(io, segments, Long.MAX_VALUE);
         int _ = replayScans(scans, scans.size() - (hasSpare(scans) ? 2 : 1), index);
+        // No segment follows a spare. Without one, the block copies identify the segments of the last two batches.
+        if (!segments.isEmpty()
+                && !hasSpare(scans)
+                && new BlockBackups(io, segments.getLast()).hasCopyOfOtherSegment(segments)) {
+            throw new CorruptionException(
+                    "the log segments after segment=" + segments.getLast().path() + " are missing");
+        }
         return index;
     }
 

@@ -5,6 +5,7 @@ import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.disk.file.StateFiles;
 import io.shardgate.disk.log.LogRange;
 import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.disk.store.StoreInspector;
 import io.shardgate.storage.state.GroupSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,9 @@ final class DirectoryDefects {
                 String prefix = "live/stores/" + StoreCatalog.formatNamePrefix(shard.getStoreId());
                 if (fileNames.stream().noneMatch(name -> name.startsWith(prefix) && name.endsWith("/CURRENT"))) {
                     defects.add("lacks the store of shardId=" + shard.route().shardId());
+                } else {
+                    StoreInspector.findDefect(directory.resolve("live/stores"), shard.getStoreId())
+                            .ifPresent(defect -> defects.add("has a damaged store of shardId=" + shard.route().shardId() + ": " + defect));
                 }
             }
             return defects;

@@ -37,13 +37,45 @@ class DirectoryRestoreTest {
     void inspectBackup() throws IOException {
         dataRoot = directory.resolve("data");
         nodeDirectory = dataRoot.resolve("storage-0-0");
-        try (FileSystem archive = FileSystems.newFileSystem(Path.of("../fixtures/format-1/stopped.zip"));
+        extractFixture("format-1", directory);
+        manifest = BackupInspector.inspectPath(dataRoot);
+    }
+
+    private static void extractFixture(String format, Path outputDirectory) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("../fixtures", format, "stopped.zip"));
                 Stream<Path> paths = Files.walk(archive.getPath("data"))) {
             for (Path path : paths.toList()) {
-                Files.copy(path, directory.resolve(path.toString()));
+                Files.copy(path, outputDirectory.resolve(path.toString()));
             }
         }
-        manifest = BackupInspector.inspectPath(dataRoot);
+    }
+
+    @Test
+    void missingLastSegmentWithRecordsIsADefect(@TempDir Path copy) throws IOException {
+        extractFixture("format-3", copy);
+        Path node = copy.resolve("data/storage-0-0");
+        Files.delete(node.resolve("live/log/000000000004.log"));
+        assertThat(listDefects(node)).as("without the spare").isEmpty();
+
+        Files.delete(node.resolve("live/log/000000000003.log"));
+
+        assertThat(listDefects(node))
+                .containsExactly("is damaged: the log segments after segment=live/log/000000000002.log are missing");
+    }
+
+    @Test
+    void truncatedTableFileIsADefectAndATornManifestIsNone() throws IOException {
+        Path store = nodeDirectory.resolve("live/stores/shard-2-move-0-revision-0");
+        Files.write(store.resolve("MANIFEST-000005"), new byte[3], StandardOpenOption.APPEND);
+        assertThat(listDefects(nodeDirectory)).isEmpty();
+
+        Files.write(store.resolve("000008.sst"), new byte[100]);
+
+        assertThat(listDefects(nodeDirectory)).singleElement().asString().contains("shardId=2: 000008.sst");
+    }
+
+    private static List<String> listDefects(Path node) throws IOException {
+        return BackupInspector.inspectPath(node).storageNodes().getFirst().defects();
     }
 
     @Test
@@ -151,6 +183,7 @@ class DirectoryRestoreTest {
     @CsvSource({
         "/log/, lacks log segments",
         "000000000002.log, is damaged",
+        ".sst, has a damaged store of shardId=",
         "/stores/shard-2-, lacks the store of shardId=2"
     })
     void twoCopiesWithoutLogSegmentsOrAStoreAreIncomplete(String deletedName, String expectedProblem)
