@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -13,6 +14,7 @@ import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
 import io.shardgate.router.dispatch.StallObserver.Decision;
@@ -64,6 +66,7 @@ public final class RequestDispatcher {
     final DuplicateCalls duplicateCalls;
     private final ShardOutages outages;
     private final RequestMonitor monitor;
+    private final RequestRecorder recorder;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();
 
     /** The ordered requests that wait for credit, or for room in {@link #requests}, oldest first. */
@@ -74,7 +77,11 @@ public final class RequestDispatcher {
     private int requestsSinceSparseRequest = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     public RequestDispatcher(
-            Environment environment, RouterSettings settings, RoutingTable routes, ReachabilityReporter reachability) {
+            Environment environment,
+            RouterSettings settings,
+            RoutingTable routes,
+            ReachabilityReporter reachability,
+            Diagnostics diagnostics) {
         this.environment = environment;
         this.settings = settings;
         this.routes = routes;
@@ -88,6 +95,7 @@ public final class RequestDispatcher {
         duplicateCalls = new DuplicateCalls(environment.getMetrics());
         outages = new ShardOutages(environment, settings, routes, this);
         monitor = new RequestMonitor(environment, routes, this);
+        recorder = new RequestRecorder(environment, routes, diagnostics);
     }
 
     public RequestMonitor getMonitor() {
@@ -429,7 +437,8 @@ public final class RequestDispatcher {
                 shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()),
                 request.requestId,
                 shardRequest.command().arguments(),
-                shardRequest.floorSequence(),
+                // The floor of a split shard may be a sequence of another child. The fresh read covers it.
+                request.shardId == shardRequest.shardId() ? shardRequest.floorSequence() : NO_SEQUENCE,
                 request.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
                 request.needsStallCheck(),
                 request.flowId,
@@ -518,6 +527,7 @@ public final class RequestDispatcher {
         if (request.shardRequest.origin() != null && !isVote) {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
+        recorder.recordResult(request, result, nowNanos);
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);
         for (int index = 0; index < duplicates.size(); index++) {
