@@ -66,8 +66,8 @@ public final class ArchiveVerifier {
     private void findDeletedPoints(List<PointName> names) throws IOException {
         long firstKeptNumber = archive.readFirstKeptNumber();
         if (!names.isEmpty() && names.getFirst().number() > firstKeptNumber) {
-            problems.add("the points from number=" + firstKeptNumber + " to before " + names.getFirst().formatName()
-                    + " are missing, and have not expired");
+            problems.add("the points from number=" + firstKeptNumber + " to before "
+                    + names.getFirst().formatName() + " are missing, and have not expired");
         }
         for (int index = 1; index < names.size() && problems.size() < MAX_PROBLEM_COUNT; index++) {
             PointName previous = names.get(index - 1);

@@ -175,7 +175,9 @@ class ArchiveTest {
     }
 
     private void deleteOldestPoint() throws IOException {
-        Files.delete(directory.resolve("1/points").resolve(archive.listPoints().getFirst().formatName()));
+        Files.delete(directory
+                .resolve("1/points")
+                .resolve(archive.listPoints().getFirst().formatName()));
     }
 
     private List<String> listProblems() throws IOException {

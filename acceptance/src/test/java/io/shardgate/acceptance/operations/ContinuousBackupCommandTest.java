@@ -46,14 +46,20 @@ class ContinuousBackupCommandTest {
             cluster.runCommand("backup", "verify", "--from", url).assertSuccess();
             Path copy = parent.resolve("outdated");
             // Points are copied first, so that the copy has each object that they need.
-            String clusterName = DurableFiles.listDirectory(directory.resolve("clusters")).getFirst().getFileName().toString();
+            String clusterName = DurableFiles.listDirectory(directory.resolve("clusters"))
+                    .getFirst()
+                    .getFileName()
+                    .toString();
             for (String name : List.of("clusters", clusterName + "/points", clusterName + "/shards")) {
                 copyObjects(directory.resolve(name), copy.resolve(name));
             }
             waitForRestorePoint(cluster);
-            assertThat(runShardgate("backup", "verify", "--from", "file://" + copy).assertSuccess().stdout())
+            assertThat(runShardgate("backup", "verify", "--from", "file://" + copy)
+                            .assertSuccess()
+                            .stdout())
                     .contains("The newest restore point is ");
-            cluster.runCommand("backup", "verify", "--from", "file://" + copy).assertFailure("lacks the newest restore points");
+            cluster.runCommand("backup", "verify", "--from", "file://" + copy)
+                    .assertFailure("lacks the newest restore points");
 
             cluster.runCommand("backup", "stop").assertSuccess();
             assertThat(fetchStatus(cluster).get("running").asBoolean()).isFalse();

@@ -164,7 +164,9 @@ final class ContinuousBackupCommands {
                 long ageMillis = Math.max(0, System.currentTimeMillis() - window.latestMillis());
                 json.put("latestRestoreAgeMillis", ageMillis);
                 ageText = "\nThe newest restore point is " + Units.formatDuration(Duration.ofMillis(ageMillis)) + " old"
-                        + (expectedMillis == 0 ? ". Only a cluster with a running backup can show that no later one was deleted." : "");
+                        + (expectedMillis == 0
+                                ? ". Only a cluster with a running backup can show that no later one was deleted."
+                                : "");
             }
             admin.printResult(
                     json,
@@ -182,7 +184,8 @@ final class ContinuousBackupCommands {
                 requireBackupLevel(session);
                 if (session.getStatus().clusterId() != clusterId) {
                     throw new CliException("the archive is of clusterId=" + Long.toHexString(clusterId)
-                            + ", but the cluster has clusterId=" + Long.toHexString(session.getStatus().clusterId()));
+                            + ", but the cluster has clusterId="
+                            + Long.toHexString(session.getStatus().clusterId()));
                 }
                 return fetchStatus(session).latestRestoreMillis();
             }

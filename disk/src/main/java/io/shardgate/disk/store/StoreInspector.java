@@ -24,14 +24,16 @@ public final class StoreInspector {
         String prefix = StoreCatalog.formatNamePrefix(storeId);
         Path store = DurableFiles.listDirectory(storesDirectory).stream()
                 .filter(path -> getName(path).matches(prefix + "[0-9]{1,18}"))
-                .max(Comparator.comparingLong(path -> Long.parseLong(getName(path), prefix.length(), getName(path).length(), 10)))
+                .max(Comparator.comparingLong(path -> Long.parseLong(
+                        getName(path), prefix.length(), getName(path).length(), 10)))
                 .orElseThrow();
         NativeLibrary.loadLibrary();
         Path view = Files.createTempDirectory("shardgate-inspect");
         try {
             createView(store, view);
             try (StringAppendOperator mergeOperator = new StringAppendOperator("");
-                    Options options = new Options().setMergeOperator(mergeOperator).setMaxFileOpeningThreads(1);
+                    Options options =
+                            new Options().setMergeOperator(mergeOperator).setMaxFileOpeningThreads(1);
                     RocksDB database = RocksDB.openReadOnly(options, view.toString())) {
                 for (CheckpointFile file : LiveFiles.listTableFiles(database)) {
                     if (Files.size(store.resolve(file.name())) != file.byteCount()) {
@@ -61,9 +63,12 @@ public final class StoreInspector {
         FileVerifier verifier = new FileVerifier(new DirectIo(false));
         Path manifest = verifier.findManifest(store);
         byte[] content = verifier.readFile(manifest);
-        Files.write(view.resolve(getName(manifest)), Arrays.copyOf(content, new ManifestRecords(manifest, content).findValidEnd()));
+        Files.write(
+                view.resolve(getName(manifest)),
+                Arrays.copyOf(content, new ManifestRecords(manifest, content).findValidEnd()));
         for (Path path : DurableFiles.listDirectory(store)) {
-            if (getName(path).equals(FileVerifier.CURRENT_FILE_NAME) || getName(path).endsWith(FileVerifier.TABLE_SUFFIX)) {
+            if (getName(path).equals(FileVerifier.CURRENT_FILE_NAME)
+                    || getName(path).endsWith(FileVerifier.TABLE_SUFFIX)) {
                 Files.createSymbolicLink(view.resolve(getName(path)), path.toAbsolutePath());
             }
         }

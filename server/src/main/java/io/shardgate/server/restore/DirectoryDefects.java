@@ -38,7 +38,8 @@ final class DirectoryDefects {
                     defects.add("lacks the store of shardId=" + shard.route().shardId());
                 } else {
                     StoreInspector.findDefect(directory.resolve("live/stores"), shard.getStoreId())
-                            .ifPresent(defect -> defects.add("has a damaged store of shardId=" + shard.route().shardId() + ": " + defect));
+                            .ifPresent(defect -> defects.add("has a damaged store of shardId="
+                                    + shard.route().shardId() + ": " + defect));
                 }
             }
             return defects;
