@@ -8,6 +8,7 @@ import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
@@ -433,8 +434,11 @@ public final class RequestDispatcher {
                 request.shardId,
                 request.generation,
                 request.term,
-                shardRequest.tokenSequence(),
-                shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()),
+                FoldedSequences.encodeForNode(shardRequest.tokenSequence()),
+                shardRequest.isFresh()
+                        || (request.isFreshRead
+                                && (request.shardId != shardRequest.shardId()
+                                        || FoldedSequences.isFolded(shardRequest.tokenSequence()))),
                 request.requestId,
                 shardRequest.command().arguments(),
                 // The floor of a split shard may be a sequence of another child. The fresh read covers it.

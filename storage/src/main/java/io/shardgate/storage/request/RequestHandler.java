@@ -10,11 +10,9 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
-import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.FoldedSequences;
-import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.log.ShardWrite;
@@ -29,9 +27,7 @@ import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +76,7 @@ public final class RequestHandler {
     private final TransitGuard transitGuard = new TransitGuard();
     private final UnloggedPlainWrites plainWrites = new UnloggedPlainWrites();
 
-    /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
-    private final Map<Integer, Long> announcedFloorsByShardId = new HashMap<>();
+    private final AnnouncedFloors announcedFloors;
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -93,6 +88,7 @@ public final class RequestHandler {
         this.context = context;
         this.data = data;
         this.roles = roles;
+        this.announcedFloors = new AnnouncedFloors(data);
         this.ages = new RequestAges(context.environment());
         StorageSettings settings = context.settings();
         CommandEngine engine = new CommandEngine(
@@ -185,16 +181,10 @@ public final class RequestHandler {
     }
 
     public void handlePing(Peer sender, Ping ping) {
-        ReadFloor floor = ping.floor();
-        if (floor != null && floor.clusterId() == data.member().getClusterId()) {
-            // This member may have yet to apply the split.
-            ShardIds.streamPath(floor.shardId())
-                    .forEach(shardId -> announcedFloorsByShardId.merge(shardId, floor.sequence(), Math::max));
-        }
         if (ping.abandonedCallId() != 0) {
             plainWrites.recordAbandonment(sender, ping.abandonedCallId());
         }
-        sender.sendMessage(new PingReply(ping.pingId()));
+        sender.sendMessage(new PingReply(ping.pingId(), 0, announcedFloors.recordFloor(ping)));
     }
 
     public void startServing(Primary primary, ShardAccess access) {
@@ -465,8 +455,7 @@ public final class RequestHandler {
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         Role role = roles.getRole();
-        call.floorSequence =
-                Math.max(request.floorSequence(), announcedFloorsByShardId.getOrDefault(request.shardId(), 0L));
+        call.floorSequence = Math.max(request.floorSequence(), announcedFloors.getFloor(request.shardId()));
         if (isMovedAway(shard, request)) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (!roles.isReadable()) {
