@@ -141,6 +141,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Tuning the peers](peers.md)
 - [Performance goals, and earlier runs](performance-runs.md)
 - [Scenario and fleet runs of release 0.1.0](runs-of-0.1.0.md)
+- [The arrangement of the manual](manual.md)
 - [Tuning constants](tuning-constants.md)
 
 ## Deployment and security
