@@ -41,7 +41,7 @@ final class BlockingCallback<T extends @Nullable Object> implements Callback<T> 
                 }
             }
         } catch (ExecutionException e) {
-            throw (ShardgateException) Objects.requireNonNull(e.getCause()).fillInStackTrace();
+            throw ((ShardgateException) Objects.requireNonNull(e.getCause())).recordStackTrace();
         } finally {
             if (wasInterrupted) {
                 Thread.currentThread().interrupt();

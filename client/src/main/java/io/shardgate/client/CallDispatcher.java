@@ -37,6 +37,9 @@ final class CallDispatcher {
     private static final long TIMER_INTERVAL_MILLIS = 50;
     private static final int MAX_BATCH_BYTES = 32 << 10;
 
+    /** The application may submit calls as fast as this thread sends them, and its replies must still be read. */
+    private static final int MAX_BATCHES_PER_SEND = 4;
+
     /** The expected replies of one timer interval's probes, which keeps those in flight within a connection's window. */
     private static final long MAX_PROBE_BYTES = AdmissionLimits.BULK_WINDOW_BYTES;
 
@@ -171,6 +174,7 @@ final class CallDispatcher {
             if (!bulkReads.isEmpty()) {
                 sendBulkReads(System.nanoTime());
             }
+            scheduleRemainingCalls();
         } finally {
             isSending = false;
         }
@@ -304,8 +308,19 @@ final class CallDispatcher {
     }
 
     private void runSendTask() {
-        isSendScheduled.set(false);
-        sendCalls();
+        try {
+            sendCalls();
+        } finally {
+            isSendScheduled.set(false);
+        }
+        scheduleRemainingCalls();
+    }
+
+    /** A timer runs after the sockets are read, whereas a chain of tasks would leave replies unread for up to a second. */
+    private void scheduleRemainingCalls() {
+        if (!submittedCalls.isEmpty() && canSendCall() && isSendScheduled.compareAndSet(false, true)) {
+            eventLoop.schedule(sendTask, 0, NANOSECONDS);
+        }
     }
 
     private void runOnEventLoop(Runnable task) {
@@ -333,7 +348,7 @@ final class CallDispatcher {
     }
 
     private void sendSubmittedCalls() {
-        while (!submittedCalls.isEmpty()) {
+        for (int batchCount = 0; batchCount < MAX_BATCHES_PER_SEND && !submittedCalls.isEmpty(); batchCount++) {
             RouterConnection connection = selectConnection(null);
             if (connection == null) {
                 return;
@@ -360,7 +375,10 @@ final class CallDispatcher {
     }
 
     private void sendCallsByShard() {
-        for (Call<?> next = submittedCalls.peek(); next != null; next = submittedCalls.peek()) {
+        int batchCount = 0;
+        for (Call<?> next = submittedCalls.peek();
+                next != null && batchCount < MAX_BATCHES_PER_SEND;
+                next = submittedCalls.peek()) {
             RouterConnection connection = selectConnectionForCall(next);
             Call<?> call = connection == null ? null : submittedCalls.poll();
             if (connection == null || call == null) {
@@ -371,6 +389,7 @@ final class CallDispatcher {
             }
             if (writeOrQueueCall(connection, call, System.nanoTime()) >= MAX_BATCH_BYTES) {
                 flushConnections();
+                batchCount++;
             }
         }
         flushConnections();

@@ -98,18 +98,18 @@ final class ClusterIdentity {
         while (pools.getRootCount() == 0) {
             long remainingNanos = deadlineNanos - System.nanoTime();
             if (isPasswordRefused) {
-                throw new NotAppliedException(lastError);
+                throw new NotAppliedException(lastError).recordStackTrace();
             }
             if (remainingNanos <= 0) {
                 throw new NotAppliedException(
                         ShardgateException.UNAVAILABLE + " no router accepted a connection within " + timeout.toMillis()
-                                + " ms; last error: " + lastError);
+                                + " ms; last error: " + lastError).recordStackTrace();
             }
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
-                throw new NotAppliedException(ShardgateException.UNAVAILABLE + " interrupted while connecting");
+                throw new NotAppliedException(ShardgateException.UNAVAILABLE + " interrupted while connecting").recordStackTrace();
             }
         }
     }

@@ -24,6 +24,20 @@ public abstract sealed class ShardgateException extends RuntimeException
         errorCode = parseErrorCode(errorText);
     }
 
+    /**
+     * Does nothing during construction. The stack of an I/O thread says nothing about the call, and recording it costs more than
+     * the rest of a refused call. A method that throws the exception to the application calls {@link #recordStackTrace}.
+     */
+    @Override
+    public final synchronized Throwable fillInStackTrace() {
+        return errorCode == null ? this : super.fillInStackTrace();
+    }
+
+    final ShardgateException recordStackTrace() {
+        fillInStackTrace();
+        return this;
+    }
+
     /** Returns the first word of an error's text. */
     public static String parseErrorCode(String errorText) {
         int end = errorText.indexOf(' ');

@@ -118,7 +118,9 @@ public final class RequestDispatcher {
     }
 
     private void startRequest(RoutedRequest request, long nowNanos) {
-        if (!tryAddRequest(request, nowNanos)) {
+        if (exceedsQueueDelay(request, nowNanos)) {
+            deliverResult(request, RequestErrors.GROUP_OVERLOADED, nowNanos);
+        } else if (!tryAddRequest(request, nowNanos)) {
             if (request.isOrdered) {
                 awaitAdmission(request);
             } else {
@@ -126,6 +128,13 @@ public final class RequestDispatcher {
             }
         }
         monitor.scheduleTimeoutCheck();
+    }
+
+    private boolean exceedsQueueDelay(RoutedRequest request, long nowNanos) {
+        Group group = request.hasShortTimeout() ? routes.findGroup(routes.getShard(request.shardId).groupId) : null;
+        return group != null
+                && group.getDelayLimit(request.isWrite, requests.isSparseFlow(request.flowId))
+                        .isExceeded(request.computeAllowedDelayNanos(nowNanos), nowNanos);
     }
 
     boolean hasRequests() {
@@ -215,6 +224,10 @@ public final class RequestDispatcher {
             }
             group.requestCount++;
             group.readCount += isWrite ? 0 : 1;
+            if (request.hasShortTimeout()) {
+                request.delayLimit = group.getDelayLimit(isWrite, request.isInSparseFlow);
+                request.delayLimit.addPendingCount(1);
+            }
         }
         if (request.expectedReplyBytes >= AdmissionLimits.BULK_BYTES) {
             deferredRequests.bulkReads.addRead(request, nowNanos);
@@ -510,6 +523,9 @@ public final class RequestDispatcher {
         if (request.admittingGroup != null) {
             request.admittingGroup.requestCount--;
             request.admittingGroup.readCount -= request.isWrite ? 0 : 1;
+        }
+        if (request.delayLimit != null) {
+            request.delayLimit.addPendingCount(-1);
         }
     }
 

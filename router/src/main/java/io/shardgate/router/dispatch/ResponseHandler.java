@@ -63,6 +63,10 @@ public final class ResponseHandler {
         }
         long sendNanos = reply.callId() == request.lastCallId ? request.sendNanos : request.startNanos;
         node.recordLatency(request.isWrite, nowNanos - sendNanos, true, nowNanos);
+        if (request.delayLimit != null) {
+            request.delayLimit.recordAnswer(
+                    nowNanos - request.startNanos, node.group.computeMaxUtilizationPercent(), nowNanos);
+        }
         if (!request.isWrite) {
             boolean isAbandonedSend = !node.equals(request.findNode());
             node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);

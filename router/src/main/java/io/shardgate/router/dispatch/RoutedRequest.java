@@ -13,6 +13,7 @@ import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.Node;
+import io.shardgate.router.routing.QueueDelayLimit;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.Shard;
@@ -38,6 +39,10 @@ final class RoutedRequest {
     }
 
     private static final int MAX_RESEND_TIMEOUT_SHIFT = 3;
+
+    // A write passes the queues of two members, and its group needs large batches for its full rate.
+    private static final int WRITE_DELAY_DIVISOR = 4;
+    private static final int READ_DELAY_DIVISOR = 16;
 
     /** Later sends may wait on the primary as long as a first one. A burst of large writes would otherwise be transferred without end. */
     private static final int MAX_STALLED_SEND_COUNT = 3;
@@ -93,6 +98,10 @@ final class RoutedRequest {
     /** The group whose admission limit counts this request. */
     @Nullable
     Group admittingGroup;
+
+    /** The limit of {@link #admittingGroup} that counts this request, if it {@link #hasShortTimeout}. */
+    @Nullable
+    QueueDelayLimit delayLimit;
 
     /** Orders the writes of a flow. It is the arrival of the request, or of the one that it has waited for. */
     long priorityNanos;
@@ -341,6 +350,19 @@ final class RoutedRequest {
     /** A request that is sent in the second half of its timeout would probably time out. */
     boolean isPastHalfOfTimeout(long nowNanos) {
         return nowNanos - startNanos > shardRequest.clientDeadlineNanos() - nowNanos;
+    }
+
+    /** Returns whether this is a small {@code CALL} whose client stops waiting before the router would. */
+    boolean hasShortTimeout() {
+        return shardRequest.clientDeadlineNanos() != deadlineNanos
+                && !isOrdered
+                && !isReserved
+                && TrafficClass.INTERACTIVE.includesFlow(flowId);
+    }
+
+    /** Returns the part of the client's remaining timeout that the request may spend in the queues of a saturated group. */
+    long computeAllowedDelayNanos(long nowNanos) {
+        return (shardRequest.clientDeadlineNanos() - nowNanos) / (isWrite ? WRITE_DELAY_DIVISOR : READ_DELAY_DIVISOR);
     }
 
     /** Returns whether this write must wait until {@code primary} has answered others. */

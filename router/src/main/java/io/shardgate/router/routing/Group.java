@@ -37,6 +37,7 @@ public final class Group {
 
     public final SilenceTimeout silenceTimeout;
 
+    private final QueueDelayLimit[] delayLimits = new QueueDelayLimit[4];
     private final ProbeLimit routeProbeLimit;
     private final ProbeLimit ownerProbeLimit;
 
@@ -45,6 +46,7 @@ public final class Group {
         asyncBehindUntilNanos = nowNanos;
         nextAsyncSampleNanos = nowNanos;
         silenceTimeout = new SilenceTimeout(nowNanos);
+        Arrays.setAll(delayLimits, _ -> new QueueDelayLimit(nowNanos));
         routeProbeLimit = new ProbeLimit(ROUTE_PROBE_INTERVAL_MILLIS, nowNanos);
         ownerProbeLimit = new ProbeLimit(OWNER_PROBE_INTERVAL_MILLIS, nowNanos);
     }
@@ -63,6 +65,19 @@ public final class Group {
 
     public Node getNode(Role role) {
         return nodesByRole[role.ordinal()];
+    }
+
+    /** Sparse flows have their own limits, because a node serves them ahead of the backlog of other flows. */
+    public QueueDelayLimit getDelayLimit(boolean isWrite, boolean isSparseFlow) {
+        return delayLimits[(isWrite ? 2 : 0) + (isSparseFlow ? 1 : 0)];
+    }
+
+    public int computeMaxUtilizationPercent() {
+        int maxPercent = 0;
+        for (Node node : nodesByRole) {
+            maxPercent = Math.max(maxPercent, node.utilizationPercent);
+        }
+        return maxPercent;
     }
 
     public boolean hasAnsweredSince(long startNanos) {
