@@ -29,6 +29,7 @@ MEBIBYTE = 1 << 20
 COORDINATORS_MIB = 768
 MIN_ROUTER_MIB = 768
 MONITOR_PORT_OFFSET = 99
+OVERLOAD_HEAP_GIB = 6
 MISSED_REQUIREMENT_EXIT_CODE = 3
 
 
@@ -135,14 +136,18 @@ def start_cluster(launcher: Path, test: Test, directory: Path, options: argparse
         shutil.rmtree(directory / "data", ignore_errors=True)
 
 
-def confine_storage_nodes(generator: Path, directory: Path) -> None:
+def confine_storage_nodes(generator: Path, directory: Path) -> list[str]:
+    """Reserves one core for the storage nodes, and returns the command prefix that keeps the generator off it."""
     warm_up_options = ["--concurrency", "512", "--duration", "12s", "--no-verify"]
     subprocess.run([generator, "bench", "--dir", directory, *warm_up_options], check=True, capture_output=True)
-    core = max(os.sched_getaffinity(0))
+    *other_cores, storage_core = sorted(os.sched_getaffinity(0))
+    other_core_list = ",".join(map(str, other_cores))
     for process in json.loads((directory / "cluster.json").read_text())["processes"]:
-        if process["role"] == "storage":
-            command = ["taskset", "--all-tasks", "--pid", "--cpu-list", str(core), str(process["pid"])]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        core_list = str(storage_core) if process["role"] == "storage" else other_core_list
+        command = ["taskset", "--all-tasks", "--pid", "--cpu-list", core_list, str(process["pid"])]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    # The generator holds each refused operation until its timeout, and a heap that has to grow stalls its threads.
+    return ["taskset", "--cpu-list", other_core_list, "env", f"SHARDGATE_BENCH_JVM_OPTIONS=-Xms{OVERLOAD_HEAP_GIB}g"]
 
 
 def merge_arguments(test_arguments: str, extra_arguments: list[str]) -> list[str]:
@@ -206,12 +211,12 @@ def run_test(launcher: Path, generator: Path, test: Test, run_directory: Path, o
     progress_file = run_directory / "progress.log"
     run_directory.mkdir()
     with start_cluster(launcher, test, cluster_directory, options) as monitor, progress_file.open("w") as progress:
-        if test.has_one_storage_core:
-            confine_storage_nodes(generator, cluster_directory)
+        prefix = confine_storage_nodes(generator, cluster_directory) if test.has_one_storage_core else []
         arguments = merge_arguments(f"{test.bench_arguments} --dataset {options.dataset}", options.bench_arguments)
         arguments += ["--dir", str(cluster_directory), "--monitor", monitor]
         arguments += ["--json-file", str(run_directory / "report.json")]
-        exit_code = subprocess.run([str(generator), "bench", *arguments], stderr=progress, check=False).returncode
+        command = [*prefix, str(generator), "bench", *arguments]
+        exit_code = subprocess.run(command, stderr=progress, check=False).returncode
     if exit_code not in (0, MISSED_REQUIREMENT_EXIT_CODE):
         print(f"bench exited with code {exit_code}:\n{progress_file.read_text()[-2000:]}", flush=True)
         return False

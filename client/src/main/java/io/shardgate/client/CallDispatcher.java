@@ -95,6 +95,10 @@ final class CallDispatcher {
     private int nextConnectionIndex;
     private boolean isSending;
     private volatile boolean isClosed;
+
+    /** While this thread fails late calls, new ones fail on their own threads. It could otherwise spend all its time on that. */
+    private volatile boolean isShedding;
+
     private volatile long lastTimerNanos = System.nanoTime();
 
     private record Retry(
@@ -147,6 +151,9 @@ final class CallDispatcher {
     void submitCall(Call<?> call) {
         if (isClosed) {
             call.refuseCall(CLOSED_ERROR);
+            return;
+        } else if (isShedding) {
+            call.refuseCall(BACKLOG_ERROR);
             return;
         }
         submittedCalls.add(call);
@@ -368,8 +375,12 @@ final class CallDispatcher {
         while (call != null
                 && call.deadlineNanos - nowNanos < minRemainingNanos
                 && inFlightCount.get() >= AdmissionLimits.MIN_SHEDDING_LENGTH) {
+            isShedding = true;
             call.failCall(BACKLOG_ERROR);
             call = submittedCalls.poll();
+        }
+        if (isShedding) {
+            isShedding = false;
         }
         return call;
     }

@@ -1,0 +1,131 @@
+package io.shardgate.router.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.FakeEnvironment.SentMessage;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The group answers at most {@link #CAPACITY_PER_MILLI} requests in each simulated millisecond, in order, and refuses none. */
+class QueueDelayTest {
+    private static final int CAPACITY_PER_MILLI = 10;
+    private static final String WRITE = "500 INCR b";
+
+    private record QueuedRequest(SentMessage<DataRequest> request, long sendMillis) {}
+
+    private final RouterFixture fixture = new RouterFixture();
+    private final RecordingClient client = createClient("game");
+    private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+    private int utilizationPercent = 99;
+    private int roundTripMillis = 1;
+    private long nowMillis;
+    private int nextCallId;
+    private int answerCount;
+    private long refusalCount;
+    private long maxLatencyMillis;
+
+    @ParameterizedTest
+    @CsvSource({"500 GET b, 40", "500 INCR b, 135"})
+    void refusesTheExcessOfAThreefoldLoadAtOnceAndRecoversAtOnce(String command, long expectedMaxLatencyMillis) {
+        runLoad(command, 6, 500);
+        runLoad(command, 30, 2_000);
+        assertThat(answerCount).isGreaterThan(1_999 * CAPACITY_PER_MILLI);
+        assertThat(maxLatencyMillis).isLessThan(expectedMaxLatencyMillis);
+
+        runLoad(command, 6, 400);
+        assertThat(refusalCount).isZero();
+        assertThat(queue).hasSizeLessThan(20);
+    }
+
+    @Test
+    void queuesTheSameBurstOfAClientWithALongTimeout() {
+        runLoad("10000 INCR b", 6, 500);
+        runLoad("10000 INCR b", 30, 200);
+        assertThat(refusalCount).isZero();
+    }
+
+    @Test
+    void admitsOrderedCommandsAndAnotherClientDuringAnOverload() {
+        runLoad(WRITE, 6, 500);
+        runLoad(WRITE, 30, 500);
+        assertThat(client.sendCommands("CALL 0 1 0 r 400 INCR b")).contains("-TRYAGAIN");
+
+        assertThat(new RecordingClient(fixture.router).sendCommands("SET c 1")).isEmpty();
+        assertThat(createClient("shop").sendCommands("CALL 0 1 0 s 100 INCR c")).isEmpty();
+        assertThat(fixture.takeRequests()).map(RouterFixture::formatCommand).containsExactly("SET c 1", "INCR c");
+    }
+
+    @Test
+    void refusesNothingOnABusyGroupInAnotherRegion() {
+        roundTripMillis = 150;
+        runLoad(WRITE, 9, 2_000);
+        assertThat(refusalCount).isZero();
+    }
+
+    @Test
+    void refusesNothingWhileCommitsAreSlowOnIdleEventLoops() {
+        utilizationPercent = 30;
+        runLoad(WRITE, 6, 500);
+        roundTripMillis = 180;
+        runLoad(WRITE, 6, 1_000);
+        assertThat(refusalCount).isZero();
+    }
+
+    @Test
+    void refusesNothingBesideCallsThatGetNoAnswer() {
+        runLoad(WRITE, 6, 500);
+        for (int index = 0; index < 2_000; index++) {
+            client.sendCommands(createCall("500 INCR c"));
+        }
+        assertThat(fixture.takeRequests()).hasSize(2_000);
+        runLoad(WRITE, 6, 300);
+        assertThat(refusalCount).isZero();
+    }
+
+    private RecordingClient createClient(String name) {
+        RecordingClient connection = new RecordingClient(fixture.router);
+        connection.sendCommands("MULTIPLEX DEADLINES CLIENT " + name);
+        return connection;
+    }
+
+    private String createCall(String command) {
+        nextCallId++;
+        // Distinct tokens keep the reads from joining each other.
+        return "CALL " + nextCallId + " " + nextCallId + " 0 id-" + nextCallId + " " + command;
+    }
+
+    /** Resets the counts, and offers {@code command}, which begins with its timeout. */
+    private void runLoad(String command, int offeredPerMilli, int durationMillis) {
+        answerCount = 0;
+        refusalCount = 0;
+        maxLatencyMillis = 0;
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
+            for (int index = 0; index < offeredPerMilli; index++) {
+                refusalCount += client.sendCommands(createCall(command)).contains("-TRYAGAIN") ? 1 : 0;
+            }
+            List<SentMessage<DataRequest>> requests = fixture.takeRequests();
+            requests.forEach(request -> queue.add(new QueuedRequest(request, nowMillis)));
+            answerDueRequests();
+            fixture.environment.advanceMillis(1);
+            assertThat(client.takeOutput()).doesNotContain("-TRYAGAIN", "-TIMEOUT");
+        }
+    }
+
+    private void answerDueRequests() {
+        RoutingHints hints = new RoutingHints(1, 0, 0, false, utilizationPercent, -1);
+        for (int index = 0; index < CAPACITY_PER_MILLI && !queue.isEmpty(); index++) {
+            long latencyMillis = nowMillis - queue.element().sendMillis();
+            if (latencyMillis >= roundTripMillis) {
+                fixture.sendReply(queue.remove().request(), ":1\r\n", 1, false, hints);
+                maxLatencyMillis = Math.max(maxLatencyMillis, latencyMillis);
+                answerCount++;
+            }
+        }
+    }
+}
