@@ -102,14 +102,16 @@ final class ClusterIdentity {
             }
             if (remainingNanos <= 0) {
                 throw new NotAppliedException(
-                        ShardgateException.UNAVAILABLE + " no router accepted a connection within " + timeout.toMillis()
-                                + " ms; last error: " + lastError).recordStackTrace();
+                                ShardgateException.UNAVAILABLE + " no router accepted a connection within "
+                                        + timeout.toMillis() + " ms; last error: " + lastError)
+                        .recordStackTrace();
             }
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
-                throw new NotAppliedException(ShardgateException.UNAVAILABLE + " interrupted while connecting").recordStackTrace();
+                throw new NotAppliedException(ShardgateException.UNAVAILABLE + " interrupted while connecting")
+                        .recordStackTrace();
             }
         }
     }
