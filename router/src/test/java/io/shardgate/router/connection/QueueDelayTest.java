@@ -34,8 +34,10 @@ class QueueDelayTest {
     @CsvSource({"500 GET b, 40", "500 INCR b, 135"})
     void refusesTheExcessOfAThreefoldLoadAtOnceAndRecoversAtOnce(String command, long expectedMaxLatencyMillis) {
         runLoad(command, 6, 500);
+        runLoad(command, 30, 500);
+        assertThat(maxLatencyMillis).as("while the limit detects the burst").isLessThan(150);
         runLoad(command, 30, 2_000);
-        assertThat(answerCount).isGreaterThan(1_999 * CAPACITY_PER_MILLI);
+        assertThat(answerCount).isEqualTo(2_000 * CAPACITY_PER_MILLI);
         assertThat(maxLatencyMillis).isLessThan(expectedMaxLatencyMillis);
 
         runLoad(command, 6, 400);
