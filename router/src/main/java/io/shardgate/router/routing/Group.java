@@ -3,6 +3,7 @@ package io.shardgate.router.routing;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiFunction;
 
 /** The newest known route of a storage group, resolved to nodes, and its lag state. */
@@ -78,6 +79,10 @@ public final class Group {
             maxPercent = Math.max(maxPercent, node.utilizationPercent);
         }
         return maxPercent;
+    }
+
+    public List<Node> listNodes() {
+        return List.of(nodesByRole);
     }
 
     public boolean hasAnsweredSince(long startNanos) {

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
@@ -62,7 +63,7 @@ public final class Session {
             if (reply.isError()) {
                 Commands.checkError(reply);
             } else {
-                addRequiredWrites(players.retainShardOf(player, earlierWrites));
+                recordShardUse(player, earlierWrites);
                 BitSet required = getRequiredWrites(player);
                 required.or(Commands.checkRead(
                         player, readsAllKeys, reply, required, mustBeFresh ? "FreshRead" : "TokenRead"));
@@ -126,7 +127,7 @@ public final class Session {
             return Commands.checkError(reply);
         }
         request.checkSameReply(reply);
-        addRequiredWrites(players.retainShardOf(request.write.player, request.earlierWrites));
+        recordShardUse(request.write.player, request.earlierWrites);
         Outcome outcome = Commands.checkTransaction(request.write, reply);
         if (outcome == Outcome.APPLIED) {
             getRequiredWrites(request.write.player).set(request.write.number);
@@ -180,11 +181,28 @@ public final class Session {
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     token = entries.raiseEntry(
-                                    connection.findAnnouncedShardId().orElse(request.player.shardId),
+                                    connection.listAnnouncedShardIds().stream()
+                                            .reduce(request.player.shardId, Math::max),
                                     Long.parseLong(reply.getElement(1).getText()))
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));
+    }
+
+    /** A logged split may be uncommitted. The token then has the entry of the parent, which also covers the sibling's players. */
+    private void recordShardUse(Player player, Map<Player, BitSet> earlierWrites) {
+        addRequiredWrites(players.retainShardOf(player, earlierWrites));
+        if (token.equals(SessionToken.NEW)) {
+            return;
+        }
+        SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
+        ShardIds.streamPath(players.findSmallestShardId(player))
+                .filter(shardId -> entries.getSequence(shardId) != SessionToken.NO_SEQUENCE)
+                .limit(1)
+                .filter(shardId -> !FoldedSequences.isFolded(entries.getSequence(shardId)))
+                .forEach(shardId -> earlierWrites.keySet().stream()
+                        .filter(other -> other.isInShard(shardId))
+                        .forEach(this::getRequiredWrites));
     }
 
     private void addRequiredWrites(Map<Player, BitSet> writes) {
