@@ -14,7 +14,7 @@ class SubmissionBacklogTest extends FakeRouterFixture {
         // The I/O thread runs this callback, so it finds the whole backlog at once.
         CompletableFuture<Void> submission = session.submitCommand(READ).thenRun(() -> {
             for (int index = 0; index < callCount; index++) {
-                CompletableFuture<Long> unused = session.submitCommand(READ);
+                assertThat(session.submitCommand(READ)).isNotCompletedExceptionally();
             }
         });
         calls.take().sendReply(1, ":1");
