@@ -37,6 +37,10 @@ public final class AdminOptions {
         output.printSummary(executeCommand(command, AdminResult.Done.class).summary());
     }
 
+    boolean isClusterSpecified() {
+        return cluster.isSpecified();
+    }
+
     boolean isLocalRouter(String nodeId) {
         LocalCluster localCluster = cluster.findLocalCluster();
         return localCluster != null
