@@ -37,6 +37,9 @@ final class CallDispatcher {
     private static final long TIMER_INTERVAL_MILLIS = 50;
     private static final int MAX_BATCH_BYTES = 32 << 10;
 
+    /** The application may submit calls as fast as this thread sends them, and its replies must still be read. */
+    private static final int MAX_BATCHES_PER_SEND = 4;
+
     /** The expected replies of one timer interval's probes, which keeps those in flight within a connection's window. */
     private static final long MAX_PROBE_BYTES = AdmissionLimits.BULK_WINDOW_BYTES;
 
@@ -92,6 +95,10 @@ final class CallDispatcher {
     private int nextConnectionIndex;
     private boolean isSending;
     private volatile boolean isClosed;
+
+    /** While this thread fails late calls, new ones fail on their own threads. It could otherwise spend all its time on that. */
+    private volatile boolean isShedding;
+
     private volatile long lastTimerNanos = System.nanoTime();
 
     private record Retry(
@@ -145,6 +152,9 @@ final class CallDispatcher {
         if (isClosed) {
             call.refuseCall(CLOSED_ERROR);
             return;
+        } else if (isShedding) {
+            call.refuseCall(BACKLOG_ERROR);
+            return;
         }
         submittedCalls.add(call);
         if (!isSendScheduled.get() && isSendScheduled.compareAndSet(false, true)) {
@@ -171,6 +181,7 @@ final class CallDispatcher {
             if (!bulkReads.isEmpty()) {
                 sendBulkReads(System.nanoTime());
             }
+            scheduleRemainingCalls();
         } finally {
             isSending = false;
         }
@@ -304,8 +315,19 @@ final class CallDispatcher {
     }
 
     private void runSendTask() {
-        isSendScheduled.set(false);
-        sendCalls();
+        try {
+            sendCalls();
+        } finally {
+            isSendScheduled.set(false);
+        }
+        scheduleRemainingCalls();
+    }
+
+    /** A timer runs after the sockets are read, whereas a chain of tasks would leave replies unread for up to a second. */
+    private void scheduleRemainingCalls() {
+        if (!submittedCalls.isEmpty() && canSendCall() && isSendScheduled.compareAndSet(false, true)) {
+            eventLoop.schedule(sendTask, 0, NANOSECONDS);
+        }
     }
 
     private void runOnEventLoop(Runnable task) {
@@ -333,7 +355,7 @@ final class CallDispatcher {
     }
 
     private void sendSubmittedCalls() {
-        while (!submittedCalls.isEmpty()) {
+        for (int batchCount = 0; batchCount < MAX_BATCHES_PER_SEND && !submittedCalls.isEmpty(); batchCount++) {
             RouterConnection connection = selectConnection(null);
             if (connection == null) {
                 return;
@@ -353,14 +375,21 @@ final class CallDispatcher {
         while (call != null
                 && call.deadlineNanos - nowNanos < minRemainingNanos
                 && inFlightCount.get() >= AdmissionLimits.MIN_SHEDDING_LENGTH) {
+            isShedding = true;
             call.failCall(BACKLOG_ERROR);
             call = submittedCalls.poll();
+        }
+        if (isShedding) {
+            isShedding = false;
         }
         return call;
     }
 
     private void sendCallsByShard() {
-        for (Call<?> next = submittedCalls.peek(); next != null; next = submittedCalls.peek()) {
+        int batchCount = 0;
+        for (Call<?> next = submittedCalls.peek();
+                next != null && batchCount < MAX_BATCHES_PER_SEND;
+                next = submittedCalls.peek()) {
             RouterConnection connection = selectConnectionForCall(next);
             Call<?> call = connection == null ? null : submittedCalls.poll();
             if (connection == null || call == null) {
@@ -371,6 +400,7 @@ final class CallDispatcher {
             }
             if (writeOrQueueCall(connection, call, System.nanoTime()) >= MAX_BATCH_BYTES) {
                 flushConnections();
+                batchCount++;
             }
         }
         flushConnections();
