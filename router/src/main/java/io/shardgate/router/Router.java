@@ -28,6 +28,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.FloorAnnouncer;
 import io.shardgate.router.dispatch.ReachabilityReporter;
@@ -45,6 +46,8 @@ import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.TrafficReporter;
 import io.shardgate.router.transaction.TransactionPlan;
 import io.shardgate.router.transaction.Transactions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -81,16 +84,19 @@ public final class Router implements StateMachine {
     private final StallDetector stallDetector;
 
     private final SequenceFloors sequenceFloors;
+    private final Diagnostics diagnostics;
     private final long startNanos;
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
 
     public Router(Environment environment, RouterSettings settings) {
-        this(environment, settings, new SequenceFloors());
+        this(environment, settings, new SequenceFloors(), new Diagnostics());
     }
 
-    /** The routers of one process share {@code sequenceFloors}. */
-    public Router(Environment environment, RouterSettings settings, SequenceFloors sequenceFloors) {
+    /** The routers of one process share {@code sequenceFloors} and {@code diagnostics}. */
+    public Router(
+            Environment environment, RouterSettings settings, SequenceFloors sequenceFloors, Diagnostics diagnostics) {
+        this.diagnostics = diagnostics;
         this.sequenceFloors = sequenceFloors;
         this.environment = environment;
         this.settings = settings;
@@ -102,11 +108,11 @@ public final class Router implements StateMachine {
         contact = new ClusterContact(environment, routes, subscription);
         commits = new CommitReporter(subscription);
         reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
-        dispatcher = new RequestDispatcher(environment, settings, routes, reachability);
+        dispatcher = new RequestDispatcher(environment, settings, routes, reachability, diagnostics);
         responses = new ResponseHandler(routes, dispatcher);
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
-        floorAnnouncer = new FloorAnnouncer(environment);
+        floorAnnouncer = new FloorAnnouncer(environment, routes, route -> learnRoutes(route, null, false));
 
         transactions = new Transactions(
                 environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
@@ -166,6 +172,10 @@ public final class Router implements StateMachine {
         return dispatcher.hasSparseTraffic();
     }
 
+    public Diagnostics getDiagnostics() {
+        return diagnostics;
+    }
+
     public SequenceFloors getSequenceFloors() {
         return sequenceFloors;
     }
@@ -203,14 +213,13 @@ public final class Router implements StateMachine {
         return routes.getShard(shardId).groupId;
     }
 
-    /** See {@link FloorAnnouncer#announceFloor}. */
-    public void announceFloor(int shardId, long sequence, Runnable callback) {
-        Group group = routes.findGroup(getShardGroupId(shardId));
-        if (group == null) {
-            callback.run();
-        } else {
-            floorAnnouncer.announceFloor(group, new ReadFloor(getClusterId(), shardId, sequence), callback);
-        }
+    /** Runs {@code callback} once {@link FloorAnnouncer} has announced each sequence that {@code result} reflects. */
+    public void announceFloors(CallResult result, Runnable callback) {
+        List<ReadFloor> floors =
+                new ArrayList<>(List.of(new ReadFloor(getClusterId(), result.shardId(), result.sequence())));
+        result.participants()
+                .forEach(part -> floors.add(new ReadFloor(getClusterId(), part.shardId(), part.sequence())));
+        floorAnnouncer.announceFloors(floors, callback);
     }
 
     /** Returns whether ordered commands still wait for the first shard map, as they would for a shard that does not serve. */

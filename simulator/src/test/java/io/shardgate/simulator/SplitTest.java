@@ -9,6 +9,7 @@ import io.shardgate.backup.format.PointName;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.row.RowTables;
@@ -18,6 +19,7 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry;
 import java.io.IOException;
@@ -92,6 +94,45 @@ class SplitTest extends SplitFixture {
         assertThat(scenario.awaitFirst(
                         scenario.sendProbe(follower, requests.getFirst().message())))
                 .isInstanceOf(DataMessage.DataRefusal.class);
+    }
+
+    @Test
+    void primaryWhoseSplitEntryWasDiscardedTakesWritesInItsNextTerm() {
+        StorageHost primary = scenario.getPrimary(0);
+        List<Envelope> splits = scenario.recordMessages(hasType(ControlEntry.Split.class));
+        Fault isolation = scenario.network.dropMessages(Scenario.hasSender(primary)
+                .and(envelope -> !splits.isEmpty() || envelope.hasContent(ControlEntry.Split.class)));
+        scenario.network.dropMessages(hasType(ControlMessage.SplitRequest.class).and(_ -> !splits.isEmpty()));
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
+        scenario.awaitFirst(splits);
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream()
+                .anyMatch(host -> !host.equals(primary) && host.getStatus().isServing()));
+        isolation.endFault();
+        scenario.cluster.waitUntilHealthy();
+
+        scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, primary.getNodeId()), AdminResult.Done.class);
+
+        assertThat(fetchShardIds()).containsExactly(0);
+        assertThat(readKey(incrementKey("NEW", UPPER_KEY), UPPER_KEY)
+                        .getElement(1)
+                        .getText())
+                .isEqualTo("1");
+        assertThat(scenario.getPrimary(0)).isEqualTo(primary);
+    }
+
+    @Test
+    void readThatFollowsASplitDropsTheFloorOfTheParent() {
+        RouterHost staleRouter = scenario.cluster.getRouters().getLast();
+        staleRouter.getRouter().setIgnoringMapUpdates(true);
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.completeSplit(0);
+        // A scan of the other child on another event loop has this effect.
+        staleRouter.getRouter().getSequenceFloors().raiseShardFloor(LOWER_ID, Long.MAX_VALUE / 2);
+
+        Reply reply = scenario.awaitResult(callback ->
+                RouterConnection.sendSingleCommand(staleRouter, List.of("SESSION", token, "GET", UPPER_KEY), callback));
+
+        assertThat(reply.getElement(1).getText()).isEqualTo("1");
     }
 
     @ParameterizedTest

@@ -27,6 +27,9 @@ enum RouterCommand {
     COMMAND(-1),
     INFO(-1),
     CONFIG(-2),
+    ACL(-2),
+    SLOWLOG(-2),
+    HOTTAGS(-1),
     MULTIPLEX(-1),
     FAULT(3);
 

@@ -3,6 +3,7 @@ package io.shardgate.router.routing;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiFunction;
 
 /** The newest known route of a storage group, resolved to nodes, and its lag state. */
@@ -37,6 +38,7 @@ public final class Group {
 
     public final SilenceTimeout silenceTimeout;
 
+    private final QueueDelayLimit[] delayLimits = new QueueDelayLimit[4];
     private final ProbeLimit routeProbeLimit;
     private final ProbeLimit ownerProbeLimit;
 
@@ -45,6 +47,7 @@ public final class Group {
         asyncBehindUntilNanos = nowNanos;
         nextAsyncSampleNanos = nowNanos;
         silenceTimeout = new SilenceTimeout(nowNanos);
+        Arrays.setAll(delayLimits, _ -> new QueueDelayLimit(nowNanos));
         routeProbeLimit = new ProbeLimit(ROUTE_PROBE_INTERVAL_MILLIS, nowNanos);
         ownerProbeLimit = new ProbeLimit(OWNER_PROBE_INTERVAL_MILLIS, nowNanos);
     }
@@ -63,6 +66,23 @@ public final class Group {
 
     public Node getNode(Role role) {
         return nodesByRole[role.ordinal()];
+    }
+
+    /** Sparse flows have their own limits, because a node serves them ahead of the backlog of other flows. */
+    public QueueDelayLimit getDelayLimit(boolean isWrite, boolean isSparseFlow) {
+        return delayLimits[(isWrite ? 2 : 0) + (isSparseFlow ? 1 : 0)];
+    }
+
+    public int computeMaxUtilizationPercent() {
+        int maxPercent = 0;
+        for (Node node : nodesByRole) {
+            maxPercent = Math.max(maxPercent, node.utilizationPercent);
+        }
+        return maxPercent;
+    }
+
+    public List<Node> listNodes() {
+        return List.of(nodesByRole);
     }
 
     public boolean hasAnsweredSince(long startNanos) {
