@@ -27,8 +27,26 @@ The last run had a load average above 100. Its CPU ratios miss the target of 1.2
 
 - The group's state file, and thus the work of one move, has an entry for each former shard, up to the cluster's shard count. Stale routers and delayed
   messages of old moves need its route and highest move ID.
-- Lost ranges are no longer sent, but are not pruned, and `LostRanges.translateVersion` visits each. Dropping one would accept the token of a lost write, and
-  merging two would refuse valid tokens.
+- Lost ranges are no longer sent, but are not pruned.
+
+## Lost ranges
+
+Each failover adds 31 bytes to every shard that is written afterwards. Each key version that a command returned, and each `WATCH`, visited all of a shard's ranges.
+A command now visits only those after its own sequence, and those of forced recoveries. With 1,000 ranges, in three alternating runs of a loop on a busy host:
+
+| Call | Before | After |
+|---|---|---|
+| `translateVersion` | 632 to 971 ns | 1 to 28 ns |
+| `hasLossAfter`, for a recent sequence | 1,731 to 2,135 ns | Under 10 ns |
+
+The folded token of a client of 0.2.0 still visits all of them. The state is not bounded, and none of these options was built:
+
+| Option | Why not |
+|---|---|
+| Drop old ranges | Tokens never expire, so one of a lost write would be accepted |
+| Compute the ranges from a rule | A range starts at the shard's last kept write, which nothing else records |
+| Merge the oldest ranges, and refuse every token in their span | Safe for tokens, but the ranges are also the shard's exact history. A backup chain, the feed and a store's replay jump over each, and would jump over real writes. A move counts them, and a forced recovery compares the lists |
+| Keep the newest ranges and a floor below which tokens are refused | The option to build. Each of those users needs its own rule for a position below the floor, a backup chain needs its own list back to its checkpoint, and the simulator must accept `BADTOKEN` for a valid token. That is a change of the format and of P2, for 11 KB a year at one failover a day |
 
 ## The coordinator at 1,200 nodes
 

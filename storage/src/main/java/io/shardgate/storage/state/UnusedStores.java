@@ -50,7 +50,7 @@ public final class UnusedStores {
             if (lostRanges == null) {
                 continue;
             }
-            if (LostRanges.isSequenceLost(lostRanges, replica.getCommittedSequence())) {
+            if (new LostRanges(lostRanges).isWriteLost(replica.getCommittedSequence())) {
                 replica.quarantineLostWrites(() -> {});
             } else {
                 data.replicas().deleteReplica(replica.getStoreId());
