@@ -4,6 +4,8 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.ResumeGroups;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The primary and a follower return on disks that lack a write which the primary has reported to no coordinator. */
 class TwoOldDisksTest extends RecoveryFixture {
@@ -50,9 +53,10 @@ class TwoOldDisksTest extends RecoveryFixture {
         assertThat(scenario.cluster.findPrimary(0)).isNull();
     }
 
-    @Test
-    void readmittedMemberSuppliesTheWriteEvenIfItRepliesLast() {
-        String token = loseWriteAfterReadmission(thirdMember::killProcess);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readmittedMemberSuppliesTheWriteEvenIfItRepliesLast(boolean isNewEpoch) {
+        String token = loseWriteAfterReadmission(thirdMember::killProcess, isNewEpoch);
         Fault delay = scenario.network.holdMessages(hasType(FenceReply.class).and(hasSender(thirdMember)));
         thirdMember.startProcess();
         scenario.runUntilSent(hasType(FenceReply.class).and(hasSender(thirdMember)));
@@ -63,13 +67,31 @@ class TwoOldDisksTest extends RecoveryFixture {
         assertThat(readValue(token)).isEqualTo("1");
     }
 
+    /** Coordinators without their records start a metadata epoch, in which two restarted members confirm nothing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupWaitsForTheMemberWithTheWriteInANewEpoch(boolean isRestarted) {
+        String token = loseWriteAfterReadmission(getThirdMemberFault(isRestarted), true);
+        scenario.runForMillis(20_000);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+
+        thirdMember.setPaused(false);
+        thirdMember.startProcess();
+        scenario.cluster.waitUntilHealthy();
+
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
     /** After 100 deposits, the member would need a snapshot. */
     @ParameterizedTest
-    @CsvSource({"1,true", "100,true", "1,false", "100,false"})
-    void memberThatReturnsLaterKeepsTheWriteAndIsReported(int depositCount, boolean isRestarted) {
-        loseWriteAfterReadmission(isRestarted ? thirdMember::killProcess : () -> thirdMember.setPaused(true));
+    @CsvSource({
+        "1,true,false", "100,true,false", "1,false,false", "100,false,false",
+        "1,true,true", "100,true,true", "1,false,true", "100,false,true"
+    })
+    void memberThatReturnsLaterKeepsTheWriteAndIsReported(int depositCount, boolean isRestarted, boolean isNewEpoch) {
+        loseWriteAfterReadmission(getThirdMemberFault(isRestarted), isNewEpoch);
         long lastIndex = thirdMember.getImage().getLastLogIndex();
-        resumeWithoutLostWrite(depositCount);
+        resumeWithoutLostWrite(depositCount, isNewEpoch);
         scenario.checkers.shards().forgetRows(0, 1);
 
         thirdMember.setPaused(false);
@@ -80,22 +102,32 @@ class TwoOldDisksTest extends RecoveryFixture {
         assertThat(scenario.fetchGroup(0).problem()).contains("resumed on old disks", "archive the directory");
     }
 
-    @Test
-    void tokenOfALostWriteIsRefusedAfterLaterWrites() {
-        String token = loseWriteAfterReadmission(thirdMember::killProcess);
-        resumeWithoutLostWrite(5);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokenOfALostWriteIsRefusedAfterLaterWrites(boolean isNewEpoch) {
+        String token = loseWriteAfterReadmission(thirdMember::killProcess, isNewEpoch);
+        resumeWithoutLostWrite(5, isNewEpoch);
 
         assertThat(readCounter(token).toString()).contains("BADTOKEN");
     }
 
-    private void resumeWithoutLostWrite(int depositCount) {
+    private Runnable getThirdMemberFault(boolean isKilled) {
+        return isKilled ? thirdMember::killProcess : () -> thirdMember.setPaused(true);
+    }
+
+    /** In a new epoch, that takes an operator's wrong assertion that no disk was restored. */
+    private void resumeWithoutLostWrite(int depositCount, boolean isNewEpoch) {
         scenario.checkers.replication().acceptDataLoss(0, 2);
         scenario.network.removeObserver(scenario.checkers.shards());
         scenario.checkers.shards().forgetRows(0, 1);
+        if (isNewEpoch) {
+            scenario.runForMillis(10_000);
+            scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
+        }
         new DamageScenario(scenario).submitDeposits(depositCount);
     }
 
-    private String loseWriteAfterReadmission(Runnable thirdMemberFault) {
+    private String loseWriteAfterReadmission(Runnable thirdMemberFault, boolean isNewEpoch) {
         thirdMember.setPaused(true);
         scenario.runForMillis(3_000);
         Runnable rollback = prepareRollback();
@@ -106,8 +138,7 @@ class TwoOldDisksTest extends RecoveryFixture {
         scenario.runForMillis(5_000);
         thirdMemberFault.run();
         rollback.run();
-        // The coordinators keep their records, because a new metadata epoch would stop the group.
-        scenario.cluster.setRecordLifetime(RecordLifetime.BOOT);
+        scenario.cluster.setRecordLifetime(isNewEpoch ? RecordLifetime.PROCESS : RecordLifetime.BOOT);
         scenario.cluster.getCoordinators().forEach(Host::startProcess);
         eraseRecordsAtEachStart();
         return token;
