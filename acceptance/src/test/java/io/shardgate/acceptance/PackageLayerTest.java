@@ -32,7 +32,7 @@ class PackageLayerTest {
             backup      | root > format, backend > store
             commands | root > migration > execution, idempotency, transaction > keyspace
             router | server > connection > root > transaction > dispatch > routing, memory, diagnosis
-            cli | root > admin > local > session, process > text
+            cli | root > admin > local > session, process, transfer > text
             bench | command > scenario > options, report > load, verify, wide > history > driver, root
             simulator | root > fleet, recovery > fault, workload > check > cluster > disk, archive > runtime
             """)

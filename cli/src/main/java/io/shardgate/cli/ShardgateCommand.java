@@ -17,6 +17,7 @@ import io.shardgate.cli.admin.PoolCommand;
 import io.shardgate.cli.admin.ShardCommand;
 import io.shardgate.cli.admin.SplitCommand;
 import io.shardgate.cli.admin.StatusCommand;
+import io.shardgate.cli.admin.TransferCommands;
 import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
 import io.shardgate.cli.text.CliException;
@@ -71,6 +72,8 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             ShardCommand.class,
             BackupCommand.class,
             ChangesCommand.class,
+            TransferCommands.ImportCommand.class,
+            TransferCommands.ExportCommand.class,
             FaultCommand.class,
             BenchCommands.ClusterBenchCommand.class,
             BenchCommands.ClusterVerifyCommand.class,

@@ -74,13 +74,8 @@ public final class LearnedCoordinators {
 
     /** For the command line, and for a router without a data directory. The file exists only while an address is outdated. */
     public static LearnedCoordinators locateInUserCache(String clientName, List<String> configuredAddresses) {
-        Map<String, String> variables = System.getenv();
-        String homeDirectory = variables.getOrDefault("HOME", System.getProperty("user.home"));
         String owner = formatOwner(clientName, configuredAddresses);
-        Path file = Path.of(
-                variables.getOrDefault("XDG_CACHE_HOME", homeDirectory + "/.cache"),
-                "shardgate",
-                FILE_NAME + "-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
+        Path file = UserCache.getDirectory().resolve(FILE_NAME + "-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
         return new LearnedCoordinators(file, configuredAddresses, owner, true);
     }
 

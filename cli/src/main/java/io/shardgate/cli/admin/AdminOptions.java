@@ -9,6 +9,7 @@ import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
@@ -35,6 +36,10 @@ public final class AdminOptions {
     /** Executes a command whose result is {@link AdminResult.Done}, and prints its summary. */
     public void executeAndPrint(AdminCommand command) {
         output.printSummary(executeCommand(command, AdminResult.Done.class).summary());
+    }
+
+    Duration getTimeout(Duration defaultTimeout) {
+        return cluster.getTimeout(defaultTimeout);
     }
 
     boolean isClusterSpecified() {

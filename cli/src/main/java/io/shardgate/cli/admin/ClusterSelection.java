@@ -41,6 +41,10 @@ public final class ClusterSelection {
             description = "Limit on waiting for a coordinator, and for the result of an administrative command.")
     private @Nullable Duration timeout;
 
+    Duration getTimeout(Duration defaultTimeout) {
+        return timeout == null ? defaultTimeout : timeout;
+    }
+
     boolean isSpecified() {
         return directory != null || coordinators != null;
     }

@@ -4,6 +4,7 @@ import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.ProgressLine;
+import io.shardgate.cli.transfer.KeyJson;
 import io.shardgate.client.ClientSettings;
 import io.shardgate.client.ShardgateClient;
 import io.shardgate.client.ShardgateException;
@@ -60,7 +61,7 @@ final class TagRestore extends RouterSelection {
         List<KeyChange> changes = writeValues(settings, tag, values);
         json.put("applied", !isDryRun)
                 .putArray("changes")
-                .addAll(changes.stream().map(ChangeJson::formatChange).toList());
+                .addAll(changes.stream().map(KeyJson::formatChange).toList());
         admin.printResult(
                 json,
                 (isDryRun ? "Would change " : "Changed ") + changes.size() + " keys" + formatLines(json.get("changes"))

@@ -1,0 +1,98 @@
+package io.shardgate.cli.transfer;
+
+import static io.shardgate.cli.transfer.RespSocket.createCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardgate.cli.text.CliException;
+import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.RespReplyParser.ErrorReply;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns of every key that changes on a Redis or Valkey server, from its invalidation messages. It never reconnects, because it
+ * would miss the changes in between.
+ */
+final class ChangeTracker implements AutoCloseable {
+    /** No deployment has this many replicas, so the setting is an operator's fence. */
+    private static final int FENCE_REPLICA_COUNT = 1_000;
+
+    static final String FENCE_COMMAND = "CONFIG SET min-replicas-to-write " + FENCE_REPLICA_COUNT;
+
+    private final RespSocket socket;
+    private final Set<ByteBuffer> changedKeys = new LinkedHashSet<>();
+
+    /** Every write after this call is tracked. */
+    ChangeTracker(Endpoint source) throws IOException {
+        socket = RespSocket.openSocket(source, source.settings().getRouters().getFirst());
+        executeCommand("HELLO", 3);
+        executeCommand("CLIENT", "TRACKING", "ON", "BCAST");
+        boolean _ = isFenced();
+    }
+
+    /** Returns the keys that have changed since the previous call. They include every write that preceded this call. */
+    List<byte[]> takeChangedKeys() throws IOException {
+        // The server broadcasts at the end of an iteration of its event loop, which may be after the first reply.
+        executeCommand("PING");
+        executeCommand("PING");
+        List<byte[]> keys = changedKeys.stream().map(ByteBuffer::array).toList();
+        changedKeys.clear();
+        return keys;
+    }
+
+    /** Returns whether {@link #FENCE_COMMAND} makes the server refuse every write. */
+    boolean isFenced() throws IOException {
+        if (!(executeCommand("ROLE") instanceof List<?> role && decodeText(role.getFirst()).equals("master"))) {
+            throw new CliException("--follow needs a primary, because a replica may lack its last writes");
+        } else if (readSetting("min-replicas-max-lag") == 0) {
+            throw new CliException("--follow needs min-replicas-max-lag above 0 on the source, or it cannot refuse writes");
+        }
+        return readSetting("min-replicas-to-write") >= FENCE_REPLICA_COUNT;
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private long readSetting(String name) throws IOException {
+        if (executeCommand("CONFIG", "GET", name) instanceof List<?> pair && pair.size() == 2) {
+            return Long.parseLong(decodeText(pair.getLast()));
+        }
+        throw new CliException("--follow needs the source's setting " + name);
+    }
+
+    private @Nullable Object executeCommand(Object... arguments) throws IOException {
+        try {
+            socket.sendCommands(List.<byte[][]>of(createCommand(arguments)));
+            RespReplyParser parser = socket.receiveReply();
+            for (; parser.isPush(); parser = socket.receiveReply()) {
+                handlePush(parser.readBinaryValue());
+            }
+            Object reply = parser.readBinaryValue();
+            if (reply instanceof ErrorReply error) {
+                throw new CliException("--follow needs " + arguments[0] + " on the source, which replied: " + error.message());
+            }
+            return reply;
+        } catch (IOException e) {
+            throw new IOException("changes of the source may have been missed (" + e.getMessage() + "); repeat the command with --delete-missing", e);
+        }
+    }
+
+    private void handlePush(@Nullable Object push) {
+        if (push instanceof List<?> message && decodeText(message.getFirst()).equals("invalidate")) {
+            if (!(message.getLast() instanceof List<?> keys)) {
+                throw new CliException("a database of the source was flushed; repeat the command with --delete-missing");
+            }
+            keys.forEach(key -> changedKeys.add(ByteBuffer.wrap((byte[]) key)));
+        }
+    }
+
+    private static String decodeText(Object reply) {
+        return reply instanceof byte[] bytes ? new String(bytes, UTF_8) : reply.toString();
+    }
+}

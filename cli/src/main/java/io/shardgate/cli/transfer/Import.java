@@ -1,0 +1,137 @@
+package io.shardgate.cli.transfer;
+
+import io.shardgate.cli.text.CliException;
+import io.shardgate.commands.keyspace.KeyChange;
+import java.io.IOException;
+import java.util.Map;
+
+/** Copies a source into a cluster, or compares the two. A result without problems means that the cluster has every key of the source. */
+public final class Import implements AutoCloseable {
+    /**
+     * @param isComparing nothing is written, and each difference is a problem
+     * @param isFollowing the source's changes are copied until it is fenced
+     * @param deletesMissing the cluster's keys that the source lacks are deleted
+     * @param isRestarting the progress of an interrupted run is ignored
+     */
+    public record Mode(boolean isComparing, boolean isFollowing, boolean deletesMissing, boolean isRestarting) {}
+
+    private final Endpoint cluster;
+    private final Mode mode;
+    private final TransferReport report = new TransferReport(TransferReport::printNotice);
+    private final ServerConnection clusterConnection;
+    private final String clusterId;
+
+    public Import(Endpoint cluster, Mode mode) throws IOException {
+        this.cluster = cluster;
+        this.mode = mode;
+        clusterConnection = new ServerConnection(cluster, 0);
+        clusterId = Export.readClusterId(clusterConnection);
+    }
+
+    /** The name {@code -} stands for the standard input. */
+    public TransferReport.Counts importFile(String name) throws IOException {
+        try (FileSource source = new FileSource(name, report)) {
+            if (mode.isComparing()) {
+                try (ClusterSink<KeyComparer> sink = createComparingSink(0)) {
+                    compareKeys(source, sink);
+                }
+                long keyCount = clusterConnection.castReply(clusterConnection.executeCommand("DBSIZE"), Long.class);
+                TransferReport.printNotice("The cluster has " + keyCount + " keys in all");
+            } else {
+                try (ClusterSink<KeyWriter> sink = createWritingSink()) {
+                    copyKeys(source, sink);
+                }
+            }
+        }
+        return report.getCounts();
+    }
+
+    public TransferReport.Counts importServer(Endpoint server) throws IOException {
+        try (ServerConnection connection = new ServerConnection(server, 0)) {
+            ServerSource source = new ServerSource(connection, server.database(), report);
+            // A node of a Redis cluster knows nothing of the other nodes' keys.
+            boolean hasAllKeys = !source.getInfo().getOrDefault("cluster_enabled", "0").equals("1");
+            if (!hasAllKeys && (mode.isFollowing() || mode.deletesMissing())) {
+                throw new CliException("--follow and --delete-missing need a standalone source, but it has cluster_enabled=1");
+            } else if (!hasAllKeys) {
+                TransferReport.printNotice("The source is one node of a Redis cluster; repeat the command for each primary");
+            }
+            printOtherDatabases(source.getInfo(), server.database());
+            if (mode.isComparing()) {
+                try (ClusterSink<KeyComparer> sink = createComparingSink(source.getReader().getDeadlineToleranceMillis())) {
+                    if (hasAllKeys) {
+                        yieldMissingKeys(source, sink);
+                    }
+                    compareKeys(source, sink);
+                }
+            } else {
+                copyServer(server, source);
+            }
+        }
+        return report.getCounts();
+    }
+
+    @Override
+    public void close() throws IOException {
+        clusterConnection.close();
+    }
+
+    private void copyServer(Endpoint server, ServerSource source) throws IOException {
+        if (mode.isFollowing() && !mode.deletesMissing() && new ServerReader(clusterConnection, report).hasKeys()) {
+            throw new CliException("--follow needs an empty cluster, or --delete-missing, which deletes the keys that the source lacks");
+        }
+        if (mode.deletesMissing() && !source.getReader().hasKeys()) {
+            throw new CliException("the source's database=" + server.database() + " is empty, so --delete-missing would delete every key");
+        }
+        // Tracking begins first, so a key that is deleted after its check below is still deleted in the cluster.
+        try (ChangeTracker tracker = mode.isFollowing() ? new ChangeTracker(server) : null;
+                ClusterSink<KeyWriter> sink = createWritingSink()) {
+            if (mode.deletesMissing()) {
+                yieldMissingKeys(source, sink);
+            }
+            copyKeys(tracker == null ? source : new FollowedSource(source, tracker, sink), sink);
+        }
+    }
+
+    private void copyKeys(KeySource source, KeySink sink) throws IOException {
+        String identity = source.readIdentity();
+        ProgressFile progressFile = new ProgressFile(identity == null ? null : "import " + clusterId + " " + identity);
+        new TransferRun(source, sink, report, progressFile).transferKeys(mode.isRestarting() ? null : progressFile.readProgress());
+        progressFile.deleteFile();
+    }
+
+    private void compareKeys(KeySource source, ClusterSink<KeyComparer> sink) throws IOException {
+        new TransferRun(source, sink, report, new ProgressFile(null)).transferKeys(null);
+        sink.getHandlers().forEach(KeyComparer::finishHash);
+    }
+
+    /** Passes a deletion for each key of the cluster that {@code source} lacks. */
+    private void yieldMissingKeys(ServerSource source, KeySink sink) throws IOException {
+        ServerReader clusterReader = new ServerReader(clusterConnection, report);
+        long cursor = 0;
+        do {
+            ServerReader.Page page = clusterReader.scanKeys(cursor);
+            for (byte[] key : source.getReader().listAbsentKeys(page.elements())) {
+                sink.acceptChange(new KeyChange.Deletion(key), 0);
+            }
+            cursor = page.nextCursor();
+        } while (cursor != 0);
+    }
+
+    private ClusterSink<KeyWriter> createWritingSink() throws IOException {
+        return new ClusterSink<>(cluster, connection -> new KeyWriter(connection, report));
+    }
+
+    private ClusterSink<KeyComparer> createComparingSink(long deadlineToleranceMillis) throws IOException {
+        return new ClusterSink<>(cluster, connection -> new KeyComparer(connection, report, deadlineToleranceMillis));
+    }
+
+    private static void printOtherDatabases(Map<String, String> info, int database) {
+        info.forEach((name, text) -> {
+            if (name.matches("db[0-9]+") && !name.equals("db" + database)) {
+                TransferReport.printNotice("Ignoring the source's database " + name.substring(2) + " with " + text.split(",", 2)[0]
+                        + "; end the URL in /" + name.substring(2) + " to select it");
+            }
+        });
+    }
+}

@@ -1,0 +1,72 @@
+package io.shardgate.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.file.DurableFiles;
+import io.shardgate.server.UserCache;
+import io.shardgate.transport.Deadline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The saved position of one unfinished transfer. Everything before it is durable, and losing the file only repeats work. */
+final class ProgressFile {
+    /** {@code outputBytes} is the size of an export's file at {@code position}. */
+    record Progress(KeySource.Position position, long outputBytes, TransferReport.Counts counts) {}
+
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(2);
+
+    private final @Nullable Path path;
+    private final Duration saveInterval;
+    private Deadline saveDeadline;
+    private boolean hasFailed;
+
+    /** {@code identity} covers the source's content and the destination. Without one, nothing is saved. */
+    ProgressFile(@Nullable String identity) {
+        this(identity == null ? null : UserCache.getDirectory().resolve("transfer-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8))), SAVE_INTERVAL);
+    }
+
+    ProgressFile(@Nullable Path path, Duration saveInterval) {
+        this.path = path;
+        this.saveInterval = saveInterval;
+        saveDeadline = new Deadline(saveInterval);
+    }
+
+    @Nullable
+    Progress readProgress() {
+        try {
+            return path == null ? null : JsonMapper.shared().readValue(Files.readAllBytes(path), Progress.class);
+        } catch (IOException | JacksonException absentOrDamaged) {
+            return null;
+        }
+    }
+
+    void saveProgress(Progress progress) {
+        saveDeadline = new Deadline(saveInterval);
+        try {
+            if (path != null) {
+                DurableFiles.createDirectories(requireNonNull(path.getParent()));
+                DurableFiles.replaceFile(path, JsonMapper.shared().writeValueAsBytes(progress));
+            }
+        } catch (IOException e) {
+            hasFailed = true;
+            TransferReport.printNotice("Cannot save the progress, so an interrupted run will repeat its work: " + e);
+        }
+    }
+
+    boolean isSaveDue() {
+        return path != null && !hasFailed && saveDeadline.hasExpired();
+    }
+
+    void deleteFile() throws IOException {
+        if (path != null && Files.exists(path)) {
+            Files.delete(path);
+        }
+    }
+}

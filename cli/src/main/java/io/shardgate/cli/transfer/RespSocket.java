@@ -1,0 +1,126 @@
+package io.shardgate.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.client.ClientSettings;
+import io.shardgate.protocol.MalformedReplyException;
+import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.RespReplyParser.ErrorReply;
+import io.shardgate.protocol.RespWriter;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+
+/** One blocking, authenticated connection. It reads only on demand, so a slow caller buffers at most one reply. */
+final class RespSocket implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+    private final Socket socket;
+    private final RespReplyParser parser = new RespReplyParser();
+    private final byte[] buffer = new byte[64 << 10];
+
+    private RespSocket(Socket socket) {
+        this.socket = socket;
+    }
+
+    /** Throws a CliException if the server refuses the password or the database. */
+    static RespSocket openSocket(Endpoint endpoint, InetSocketAddress address) throws IOException {
+        Socket socket = new Socket();
+        try {
+            socket.connect(new InetSocketAddress(address.getHostString(), address.getPort()), CONNECT_TIMEOUT_MILLIS);
+            socket.setTcpNoDelay(true);
+            socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+            RespSocket connection = new RespSocket(addTls(socket, endpoint.settings().getSslContext(), address));
+            connection.performHandshake(endpoint);
+            // The other half of the timeout is for another router.
+            socket.setSoTimeout(Math.clamp(endpoint.timeout().toMillis() / 2, 1, Integer.MAX_VALUE));
+            return connection;
+        } catch (MalformedReplyException e) {
+            socket.close();
+            throw new IOException("it does not speak RESP: " + e.getMessage(), e);
+        } catch (IOException | RuntimeException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    /** Encodes each argument that is no byte array as text. */
+    static byte[][] createCommand(Object... arguments) {
+        return Stream.of(arguments)
+                .map(argument -> argument instanceof byte[] bytes ? bytes : argument.toString().getBytes(UTF_8))
+                .toArray(byte[][]::new);
+    }
+
+    void sendCommands(List<byte[][]> commands) throws IOException {
+        RespWriter output = new RespWriter();
+        for (byte[][] arguments : commands) {
+            output.writeArrayHeader(arguments.length);
+            for (byte[] argument : arguments) {
+                output.writeBulkString(argument);
+            }
+        }
+        socket.getOutputStream().write(output.takeBytes());
+    }
+
+    /** Returns the parser at the start of the next reply or push. */
+    RespReplyParser receiveReply() throws IOException {
+        while (!parser.parseNextReply()) {
+            int byteCount = socket.getInputStream().read(buffer);
+            if (byteCount < 0) {
+                throw new EOFException("the connection was closed");
+            }
+            parser.appendBytes(Unpooled.wrappedBuffer(buffer, 0, byteCount));
+        }
+        return parser;
+    }
+
+    @Nullable
+    Object executeCommand(byte[][] command) throws IOException {
+        sendCommands(List.<byte[][]>of(command));
+        return receiveReply().readBinaryValue();
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private void performHandshake(Endpoint endpoint) throws IOException {
+        ClientSettings settings = endpoint.settings();
+        String user = settings.getUser();
+        String password = settings.getPassword();
+        List<byte[][]> commands = new ArrayList<>();
+        if (password != null) {
+            commands.add(user == null ? createCommand("AUTH", password) : createCommand("AUTH", user, password));
+        }
+        commands.add(endpoint.database() == 0 ? createCommand("PING") : createCommand("SELECT", endpoint.database()));
+        for (byte[][] command : commands) {
+            if (executeCommand(command) instanceof ErrorReply error && !ServerConnection.isRetryable(error)) {
+                throw new CliException("the " + endpoint.role() + " refused the connection: " + error.message());
+            }
+        }
+    }
+
+    private static Socket addTls(Socket socket, @Nullable SSLContext sslContext, InetSocketAddress address)
+            throws IOException {
+        if (sslContext == null) {
+            return socket;
+        }
+        SSLSocket sslSocket = (SSLSocket)
+                sslContext.getSocketFactory().createSocket(socket, address.getHostString(), address.getPort(), true);
+        SSLParameters parameters = sslSocket.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        sslSocket.setSSLParameters(parameters);
+        return sslSocket;
+    }
+}

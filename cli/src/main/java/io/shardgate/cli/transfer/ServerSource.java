@@ -1,0 +1,63 @@
+package io.shardgate.cli.transfer;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of Redis, Valkey or a cluster. It yields each key that exists for the whole scan, as it is at some time during it. */
+final class ServerSource implements KeySource {
+    private final ServerConnection connection;
+    private final ServerReader reader;
+    private final int database;
+    private final Map<String, String> info;
+    private long scannedCount;
+
+    ServerSource(ServerConnection connection, int database, TransferReport report) throws IOException {
+        this.connection = connection;
+        this.database = database;
+        reader = new ServerReader(connection, report);
+        info = connection.readInfo("default");
+    }
+
+    ServerReader getReader() {
+        return reader;
+    }
+
+    /** Returns the reply of {@code INFO} from before the first read. */
+    Map<String, String> getInfo() {
+        return info;
+    }
+
+    /** A restart of Redis changes its cursors. After a write, the keys that were copied may be outdated. */
+    @Override
+    public @Nullable String readIdentity() {
+        return Stream.of("run_id", "rdb_changes_since_last_save", "rdb_last_save_time").allMatch(info::containsKey)
+                ? String.join(" ", info.get("run_id"), info.get("rdb_changes_since_last_save"), info.get("rdb_last_save_time"), "db" + database)
+                : null;
+    }
+
+    @Override
+    public double estimateProgress() {
+        String keyCount = info.getOrDefault("db" + database, "").replaceFirst("^keys=([0-9]+),.*|.*", "$1");
+        return keyCount.isEmpty() ? -1 : scannedCount / Math.max(1, Double.parseDouble(keyCount));
+    }
+
+    @Override
+    public void readKeys(Position start, Listener listener) throws IOException {
+        scannedCount = start.itemCount();
+        long cursor = start.offset();
+        while (true) {
+            ServerReader.Page page = reader.scanKeys(cursor);
+            reader.readKeys(page.elements(), listener);
+            scannedCount += page.elements().size();
+            cursor = page.nextCursor();
+            if (info.containsKey("run_id") && !info.get("run_id").equals(connection.readInfo("server").get("run_id"))) {
+                throw new IOException("the source has restarted or failed over, which invalidates its cursors; repeat the command");
+            } else if (cursor == 0) {
+                return;
+            }
+            listener.acceptPosition(new Position(cursor, scannedCount));
+        }
+    }
+}
