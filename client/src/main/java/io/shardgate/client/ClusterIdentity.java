@@ -102,18 +102,20 @@ final class ClusterIdentity {
         while (pools.getRootCount() == 0) {
             long remainingNanos = deadlineNanos - System.nanoTime();
             if (isPasswordRefused && (remainingNanos <= 0 || failedRouters.containsAll(routers))) {
-                throw new NotAppliedException(lastError);
+                throw new NotAppliedException(lastError).recordStackTrace();
             }
             if (remainingNanos <= 0) {
                 throw new NotAppliedException(
-                        ShardgateException.UNAVAILABLE + " no router accepted a connection within " + timeout.toMillis()
-                                + " ms; last error: " + lastError);
+                                ShardgateException.UNAVAILABLE + " no router accepted a connection within "
+                                        + timeout.toMillis() + " ms; last error: " + lastError)
+                        .recordStackTrace();
             }
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
-                throw new NotAppliedException(ShardgateException.UNAVAILABLE + " interrupted while connecting");
+                throw new NotAppliedException(ShardgateException.UNAVAILABLE + " interrupted while connecting")
+                        .recordStackTrace();
             }
         }
     }
