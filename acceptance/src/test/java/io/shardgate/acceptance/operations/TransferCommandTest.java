@@ -15,18 +15,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.UUID;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
-import redis.clients.jedis.Response;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Response;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.params.SetParams;
@@ -77,9 +77,14 @@ class TransferCommandTest {
         writeKeys(jedis);
         Map<String, String> expected = readKeys(jedis);
         Path file = directory.resolve("the keys.jsonl");
-        int targetGroupId = 1 - cluster.getStatus().get("shards").get(0).get("group").asInt();
+        int targetGroupId =
+                1 - cluster.getStatus().get("shards").get(0).get("group").asInt();
         try (RunningCommand move = cluster.startCommand("move", "--shard", 0, "--to-group", targetGroupId)) {
-            assertThat(cluster.runCommand("export", file, "--json").assertSuccess().parseJson().get("keyCount").asInt())
+            assertThat(cluster.runCommand("export", file, "--json")
+                            .assertSuccess()
+                            .parseJson()
+                            .get("keyCount")
+                            .asInt())
                     .isEqualTo(expected.size());
             move.waitForExit().assertSuccess();
         }
@@ -99,8 +104,12 @@ class TransferCommandTest {
         jedis.hset("large", "additional", "1");
         jedis.hset("wide", "field-7", "other");
         CommandResult comparison = cluster.runCommand("import", file, "--compare", "--json")
-                .assertFailure("\"key-0\": the cluster lacks", "\"key-1\": the cluster has another value", "\"key-3\": the cluster has deadlineMillis=none",
-                        "\"large\": the cluster has fieldCount=", "field=\"field-7\"");
+                .assertFailure(
+                        "\"key-0\": the cluster lacks",
+                        "\"key-1\": the cluster has another value",
+                        "\"key-3\": the cluster has deadlineMillis=none",
+                        "\"large\": the cluster has fieldCount=",
+                        "field=\"field-7\"");
         assertThat(comparison.parseJson().get("problemCount").asInt()).isEqualTo(5);
     }
 
@@ -109,18 +118,27 @@ class TransferCommandTest {
         String largeFields = IntStream.range(0, 20)
                 .mapToObj(index -> "\"" + index + "\":\"" + "x".repeat(1 << 20) + "\"")
                 .collect(Collectors.joining(","));
-        Path file = Files.writeString(directory.resolve("input"), "\uFEFF" + String.join("\r\n",
-                "{\"key\":\"a\",\"fields\":{\"gold\":1}}",
-                "",
-                "{\"key\":\"a\",\"value\":",
-                "{\"key\":\"a\",\"value\":\"last\"}",
-                "{\"key\":\"a\",\"whole\":false,\"fields\":{\"gold\":1}}",
-                "{\"key\":\"" + "k".repeat(5_000) + "\",\"value\":\"\"}",
-                "{\"key\":\"expired\",\"fields\":{\"gold\":1},\"deadlineMillis\":1}",
-                "{\"key\":\"large\",\"fields\":{" + largeFields + "}}"));
+        Path file = Files.writeString(
+                directory.resolve("input"),
+                "\uFEFF"
+                        + String.join(
+                                "\r\n",
+                                "{\"key\":\"a\",\"fields\":{\"gold\":1}}",
+                                "",
+                                "{\"key\":\"a\",\"value\":",
+                                "{\"key\":\"a\",\"value\":\"last\"}",
+                                "{\"key\":\"a\",\"whole\":false,\"fields\":{\"gold\":1}}",
+                                "{\"key\":\"" + "k".repeat(5_000) + "\",\"value\":\"\"}",
+                                "{\"key\":\"expired\",\"fields\":{\"gold\":1},\"deadlineMillis\":1}",
+                                "{\"key\":\"large\",\"fields\":{" + largeFields + "}}"));
 
         CommandResult result = RunningCommand.runProgram(
-                        "bash", "-c", "cat \"$2\" | \"$0\" import - --dir \"$1\"", RunningCommand.LAUNCHER, cluster.getDirectory(), file)
+                        "bash",
+                        "-c",
+                        "cat \"$2\" | \"$0\" import - --dir \"$1\"",
+                        RunningCommand.LAUNCHER,
+                        cluster.getDirectory(),
+                        file)
                 .assertFailure("line 3: invalid JSON", "line 5: key=\"a\": TXNABORT", "line 6: ", "TOOLARGE");
 
         assertThat(result.stdout()).contains("1 others had expired; 3 problems");
@@ -147,14 +165,22 @@ class TransferCommandTest {
             cluster.runCommand("import", url, "--follow").assertFailure("needs an empty cluster");
             CompletableFuture<String> writer = CompletableFuture.supplyAsync(() -> writeUntilRefused(player), executor);
 
-            try (RunningCommand command = cluster.startCommand("import", url, "--follow", "--delete-missing", "--json")) {
+            try (RunningCommand command =
+                    cluster.startCommand("import", url, "--follow", "--delete-missing", "--json")) {
                 try {
-                    await().atMost(WAIT_TIMEOUT).untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
+                    await().atMost(WAIT_TIMEOUT)
+                            .untilAsserted(
+                                    () -> assertThat(command.readOutput()).contains("Following the source"));
                     source.hdel("wide", "field-7");
                 } finally {
                     source.configSet("min-replicas-to-write", "1000");
                 }
-                assertThat(command.waitForExit().assertFailure("key=\"queue\": type=list").parseJson().get("problemCount").asInt()).isOne();
+                assertThat(command.waitForExit()
+                                .assertFailure("key=\"queue\": type=list")
+                                .parseJson()
+                                .get("problemCount")
+                                .asInt())
+                        .isOne();
             }
 
             assertThat(writer.join()).startsWith("NOREPLICAS");
@@ -171,12 +197,22 @@ class TransferCommandTest {
 
     private RunningCommand startValkey(int port) {
         return new RunningCommand(
-                List.of(RunningCommand.findProgram("valkey-server").toString(), "--bind", HOST, "--port", String.valueOf(port), "--save", "", "--dir", directory.toString()),
+                List.of(
+                        RunningCommand.findProgram("valkey-server").toString(),
+                        "--bind",
+                        HOST,
+                        "--port",
+                        String.valueOf(port),
+                        "--save",
+                        "",
+                        "--dir",
+                        directory.toString()),
                 Map.of());
     }
 
     private static Jedis connectToValkey(RunningCommand valkey, int port) {
-        await().atMost(WAIT_TIMEOUT).untilAsserted(() -> assertThat(valkey.readOutput()).contains("Ready to accept connections"));
+        await().atMost(WAIT_TIMEOUT)
+                .untilAsserted(() -> assertThat(valkey.readOutput()).contains("Ready to accept connections"));
         Jedis connection = new Jedis(HOST, port, (int) WAIT_TIMEOUT.toMillis());
         connection.select(2);
         return connection;
@@ -221,7 +257,11 @@ class TransferCommandTest {
                 }
             }
             pipeline.set("", "é\r\n", SetParams.setParams().pxAt(DEADLINE_MILLIS));
-            pipeline.hset("wide", IntStream.range(0, 2_500).boxed().collect(Collectors.toMap(index -> "field-" + index, String::valueOf)));
+            pipeline.hset(
+                    "wide",
+                    IntStream.range(0, 2_500)
+                            .boxed()
+                            .collect(Collectors.toMap(index -> "field-" + index, String::valueOf)));
             for (int index = 0; index < 17; index++) {
                 pipeline.hset("large".getBytes(UTF_8), createBytes(random, 5), createBytes(random, 1 << 20));
             }
@@ -260,12 +300,18 @@ class TransferCommandTest {
             descriptions.put(HexFormat.of().formatHex(key), () -> deadline.get() + " " + describeValue(value.get()));
         }
         pipeline.sync();
-        return descriptions.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().get()));
+        return descriptions.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().get()));
     }
 
     private static String describeValue(Object value) {
         return value instanceof Map<?, ?> fields
-                ? fields.entrySet().stream().map(field -> describeValue(field.getKey()) + "=" + describeValue(field.getValue())).sorted().toList().toString()
+                ? fields.entrySet().stream()
+                        .map(field -> describeValue(field.getKey()) + "=" + describeValue(field.getValue()))
+                        .sorted()
+                        .toList()
+                        .toString()
                 : UUID.nameUUIDFromBytes((byte[]) value).toString();
     }
 }

@@ -65,14 +65,17 @@ public final class TransferCommands {
         }
     }
 
-    @Command(name = "import", description = "Copy keys from JSON Lines or from a Redis server, replacing those of the same name.")
+    @Command(
+            name = "import",
+            description = "Copy keys from JSON Lines or from a Redis server, replacing those of the same name.")
     public static final class ImportCommand implements Callable<Integer> {
         private static final String PASSWORD_VARIABLE = "REDISCLI_AUTH";
 
         @Parameters(
                 paramLabel = "SOURCE",
-                description = "A file, - for the standard input, or redis[s]://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]. Default password: variable "
-                        + PASSWORD_VARIABLE + ".")
+                description =
+                        "A file, - for the standard input, or redis[s]://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]. Default password: variable "
+                                + PASSWORD_VARIABLE + ".")
         private String source;
 
         @Option(names = "--compare", description = "Write nothing, and report each key that differs in the cluster.")
@@ -84,7 +87,10 @@ public final class TransferCommands {
         @Option(names = "--delete-missing", description = "Delete every key of the cluster that the server lacks.")
         private boolean deletesMissing;
 
-        @Option(names = "--source-tls-ca", paramLabel = "FILE", description = "Trust these PEM certificates for a rediss:// source.")
+        @Option(
+                names = "--source-tls-ca",
+                paramLabel = "FILE",
+                description = "Trust these PEM certificates for a rediss:// source.")
         private @Nullable Path sourceCaFile;
 
         @Mixin
@@ -99,8 +105,10 @@ public final class TransferCommands {
                 throw new CliException("--follow, --delete-missing and --source-tls-ca need a redis:// source");
             }
             Endpoint cluster = options.createEndpoint();
-            try (Import run = new Import(cluster, new Import.Mode(isComparing, isFollowing, deletesMissing, options.isRestarting))) {
-                TransferReport.Counts counts = isServer ? run.importServer(parseSource(cluster.timeout())) : run.importFile(source);
+            try (Import run = new Import(
+                    cluster, new Import.Mode(isComparing, isFollowing, deletesMissing, options.isRestarting))) {
+                TransferReport.Counts counts =
+                        isServer ? run.importServer(parseSource(cluster.timeout())) : run.importFile(source);
                 return isComparing
                         ? options.printCounts("Matched", counts, "differences or problems", false)
                         : options.printCounts("Imported", counts, "problems", false);
@@ -111,7 +119,9 @@ public final class TransferCommands {
             return Endpoint.parseUrl(
                     source,
                     System.getenv(PASSWORD_VARIABLE),
-                    sourceCaFile == null ? null : new TlsContext(new TlsSettings(null, null, sourceCaFile)).getJdkClientContext(),
+                    sourceCaFile == null
+                            ? null
+                            : new TlsContext(new TlsSettings(null, null, sourceCaFile)).getJdkClientContext(),
                     timeout);
         }
     }
@@ -127,7 +137,10 @@ public final class TransferCommands {
         @Override
         public Integer call() throws IOException {
             return options.printCounts(
-                    "Exported", Export.exportKeys(options.createEndpoint(), file, options.isRestarting), "problems", Export.isStandardOutput(file));
+                    "Exported",
+                    Export.exportKeys(options.createEndpoint(), file, options.isRestarting),
+                    "problems",
+                    Export.isStandardOutput(file));
         }
     }
 }

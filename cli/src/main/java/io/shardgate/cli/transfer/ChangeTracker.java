@@ -46,10 +46,12 @@ final class ChangeTracker implements AutoCloseable {
 
     /** Returns whether {@link #FENCE_COMMAND} makes the server refuse every write. */
     boolean isFenced() throws IOException {
-        if (!(executeCommand("ROLE") instanceof List<?> role && decodeText(role.getFirst()).equals("master"))) {
+        if (!(executeCommand("ROLE") instanceof List<?> role
+                && decodeText(role.getFirst()).equals("master"))) {
             throw new CliException("--follow needs a primary, because a replica may lack its last writes");
         } else if (readSetting("min-replicas-max-lag") == 0) {
-            throw new CliException("--follow needs min-replicas-max-lag above 0 on the source, or it cannot refuse writes");
+            throw new CliException(
+                    "--follow needs min-replicas-max-lag above 0 on the source, or it cannot refuse writes");
         }
         return readSetting("min-replicas-to-write") >= FENCE_REPLICA_COUNT;
     }
@@ -75,18 +77,23 @@ final class ChangeTracker implements AutoCloseable {
             }
             Object reply = parser.readBinaryValue();
             if (reply instanceof ErrorReply error) {
-                throw new CliException("--follow needs " + arguments[0] + " on the source, which replied: " + error.message());
+                throw new CliException(
+                        "--follow needs " + arguments[0] + " on the source, which replied: " + error.message());
             }
             return reply;
         } catch (IOException e) {
-            throw new IOException("changes of the source may have been missed (" + e.getMessage() + "); repeat the command with --delete-missing", e);
+            throw new IOException(
+                    "changes of the source may have been missed (" + e.getMessage()
+                            + "); repeat the command with --delete-missing",
+                    e);
         }
     }
 
     private void handlePush(@Nullable Object push) {
         if (push instanceof List<?> message && decodeText(message.getFirst()).equals("invalidate")) {
             if (!(message.getLast() instanceof List<?> keys)) {
-                throw new CliException("a database of the source was flushed; repeat the command with --delete-missing");
+                throw new CliException(
+                        "a database of the source was flushed; repeat the command with --delete-missing");
             }
             keys.forEach(key -> changedKeys.add(ByteBuffer.wrap((byte[]) key)));
         }

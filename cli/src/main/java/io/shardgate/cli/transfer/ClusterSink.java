@@ -49,7 +49,10 @@ final class ClusterSink<H extends ClusterSink.BatchHandler> implements KeySink, 
             BlockingQueue<PendingItem> queue = new LinkedBlockingQueue<>();
             handlers.add(handler);
             queues.add(queue);
-            threads.add(Thread.ofPlatform().daemon().name("transfer-" + index).start(() -> handleQueue(queue, handler, connection)));
+            threads.add(Thread.ofPlatform()
+                    .daemon()
+                    .name("transfer-" + index)
+                    .start(() -> handleQueue(queue, handler, connection)));
         }
     }
 
@@ -60,11 +63,14 @@ final class ClusterSink<H extends ClusterSink.BatchHandler> implements KeySink, 
 
     @Override
     public void acceptChange(KeyChange change, long lineNumber) throws IOException {
-        long fieldCount = change instanceof KeyChange.HashFields hash ? hash.fields().size() : 0;
+        long fieldCount =
+                change instanceof KeyChange.HashFields hash ? hash.fields().size() : 0;
         int permitCount = (int) Math.min(
-                MAX_PENDING_BYTES, TransferReport.countBytes(change) + CHANGE_OVERHEAD_BYTES + fieldCount * FIELD_OVERHEAD_BYTES);
+                MAX_PENDING_BYTES,
+                TransferReport.countBytes(change) + CHANGE_OVERHEAD_BYTES + fieldCount * FIELD_OVERHEAD_BYTES);
         acquireBytes(permitCount);
-        queues.get(Slots.computeSlot(change.key()) % CONNECTION_COUNT).add(new PendingItem(new Item(change, lineNumber), permitCount));
+        queues.get(Slots.computeSlot(change.key()) % CONNECTION_COUNT)
+                .add(new PendingItem(new Item(change, lineNumber), permitCount));
     }
 
     @Override
@@ -99,7 +105,9 @@ final class ClusterSink<H extends ClusterSink.BatchHandler> implements KeySink, 
             while (true) {
                 List<Item> items = new ArrayList<>();
                 int permitCount = 0;
-                for (PendingItem pending = queue.take(); pending != null; pending = permitCount < MAX_BATCH_BYTES ? queue.poll() : null) {
+                for (PendingItem pending = queue.take();
+                        pending != null;
+                        pending = permitCount < MAX_BATCH_BYTES ? queue.poll() : null) {
                     items.add(pending.item());
                     permitCount += pending.permitCount();
                 }

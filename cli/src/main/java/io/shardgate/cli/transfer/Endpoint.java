@@ -35,13 +35,18 @@ public record Endpoint(String role, ClientSettings settings, int database, Durat
             URI url = new URI(text);
             String authority = Objects.requireNonNullElse(url.getRawAuthority(), "");
             String address = authority.substring(authority.lastIndexOf('@') + 1);
-            if (address.isEmpty() || !url.getRawPath().matches("/?[0-9]{0,9}") || url.getRawQuery() != null || url.getRawFragment() != null) {
+            if (address.isEmpty()
+                    || !url.getRawPath().matches("/?[0-9]{0,9}")
+                    || url.getRawQuery() != null
+                    || url.getRawFragment() != null) {
                 throw new CliException("the source URL must have the form " + URL_SYNTAX);
             }
-            ClientSettings settings = new ClientSettings(List.of(address.matches(".*:[^]]*") ? address : address + ":" + DEFAULT_PORT))
+            ClientSettings settings = new ClientSettings(
+                            List.of(address.matches(".*:[^]]*") ? address : address + ":" + DEFAULT_PORT))
                     .setPassword(defaultPassword);
             if (authority.contains("@")) {
-                String[] credentials = authority.substring(0, authority.lastIndexOf('@')).split(":", 2);
+                String[] credentials =
+                        authority.substring(0, authority.lastIndexOf('@')).split(":", 2);
                 settings.setUser(credentials[0].isEmpty() ? null : decodeText(credentials[0]))
                         .setPassword(credentials.length == 2 ? decodeText(credentials[1]) : defaultPassword);
             }
@@ -50,9 +55,11 @@ public record Endpoint(String role, ClientSettings settings, int database, Durat
             } else if (sslContext != null) {
                 throw new CliException("--source-tls-ca needs a rediss:// URL");
             }
-            return new Endpoint("source", settings, Integer.parseInt("0" + url.getRawPath().replace("/", "")), timeout);
+            return new Endpoint(
+                    "source", settings, Integer.parseInt("0" + url.getRawPath().replace("/", "")), timeout);
         } catch (URISyntaxException e) {
-            throw new CliException("the source URL must have the form " + URL_SYNTAX + ", with percent-encoding: " + e.getReason());
+            throw new CliException(
+                    "the source URL must have the form " + URL_SYNTAX + ", with percent-encoding: " + e.getReason());
         } catch (NoSuchAlgorithmException e) {
             throw new CliException("this JVM has no TLS: " + e.getMessage(), e);
         }

@@ -29,18 +29,27 @@ public final class Export {
     }
 
     /** With {@code isRestarting}, the progress of an interrupted run is ignored. */
-    public static TransferReport.Counts exportKeys(Endpoint cluster, String name, boolean isRestarting) throws IOException {
+    public static TransferReport.Counts exportKeys(Endpoint cluster, String name, boolean isRestarting)
+            throws IOException {
         TransferReport report = new TransferReport(TransferReport::printNotice);
         try (ServerConnection connection = new ServerConnection(cluster, 0)) {
             String clusterId = readClusterId(connection);
             ServerSource source = new ServerSource(connection, 0, report);
             Path path = Path.of(name);
             if (isStandardOutput(name) || (Files.exists(path) && !Files.isRegularFile(path))) {
-                try (OutputStream output = isStandardOutput(name) ? new FileOutputStream(FileDescriptor.out) : new FileOutputStream(name)) {
-                    new TransferRun(source, new LineSink(output, null, report), report, new ProgressFile(null)).transferKeys(null);
+                try (OutputStream output = isStandardOutput(name)
+                        ? new FileOutputStream(FileDescriptor.out)
+                        : new FileOutputStream(name)) {
+                    new TransferRun(source, new LineSink(output, null, report), report, new ProgressFile(null))
+                            .transferKeys(null);
                 }
             } else {
-                writeFile(source, report, clusterId, Files.exists(path) ? path.toRealPath() : path.toAbsolutePath(), isRestarting);
+                writeFile(
+                        source,
+                        report,
+                        clusterId,
+                        Files.exists(path) ? path.toRealPath() : path.toAbsolutePath(),
+                        isRestarting);
             }
         }
         return report.getCounts();
@@ -56,7 +65,8 @@ public final class Export {
         return clusterId;
     }
 
-    private static void writeFile(ServerSource source, TransferReport report, String clusterId, Path path, boolean isRestarting)
+    private static void writeFile(
+            ServerSource source, TransferReport report, String clusterId, Path path, boolean isRestarting)
             throws IOException {
         // With the cluster's ID in the name, no export of another cluster is continued.
         Path partialPath = Path.of(path + "." + clusterId + ".partial");
@@ -72,7 +82,12 @@ public final class Export {
             }
             long outputBytes = saved == null ? 0 : saved.outputBytes();
             channel.truncate(outputBytes).position(outputBytes);
-            new TransferRun(source, new LineSink(Channels.newOutputStream(channel), channel, report), report, progressFile).transferKeys(saved);
+            new TransferRun(
+                            source,
+                            new LineSink(Channels.newOutputStream(channel), channel, report),
+                            report,
+                            progressFile)
+                    .transferKeys(saved);
             progressFile.deleteFile();
             DurableFiles.renameFile(partialPath, path);
         }

@@ -36,7 +36,10 @@ final class FileSource implements KeySource, AutoCloseable {
 
     @Override
     public double estimateProgress() throws IOException {
-        return isRegularFile ? input.getChannel().position() / Math.max(1.0, (double) input.getChannel().size()) : -1;
+        return isRegularFile
+                ? input.getChannel().position()
+                        / Math.max(1.0, (double) input.getChannel().size())
+                : -1;
     }
 
     @Override

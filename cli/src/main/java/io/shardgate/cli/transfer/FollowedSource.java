@@ -54,7 +54,8 @@ record FollowedSource(ServerSource source, ChangeTracker tracker, KeySink sink) 
                 return;
             } else if (noticeDeadline.hasExpired()) {
                 TransferReport.printNotice("Following the source: " + keyCount + " changed keys took "
-                        + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms. To finish, run on it: " + ChangeTracker.FENCE_COMMAND);
+                        + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms. To finish, run on it: "
+                        + ChangeTracker.FENCE_COMMAND);
                 noticeDeadline = new Deadline(NOTICE_INTERVAL);
             }
             if (keyCount == 0) {
@@ -66,7 +67,9 @@ record FollowedSource(ServerSource source, ChangeTracker tracker, KeySink sink) 
     private int copyChangedKeys(Listener listener) throws IOException {
         List<byte[]> keys = tracker.takeChangedKeys();
         for (int index = 0; index < keys.size(); index += ServerReader.MAX_BATCH_SIZE) {
-            source.getReader().readKeys(keys.subList(index, Math.min(keys.size(), index + ServerReader.MAX_BATCH_SIZE)), listener);
+            source.getReader()
+                    .readKeys(
+                            keys.subList(index, Math.min(keys.size(), index + ServerReader.MAX_BATCH_SIZE)), listener);
         }
         return keys.size();
     }

@@ -50,15 +50,19 @@ public final class Import implements AutoCloseable {
         try (ServerConnection connection = new ServerConnection(server, 0)) {
             ServerSource source = new ServerSource(connection, server.database(), report);
             // A node of a Redis cluster knows nothing of the other nodes' keys.
-            boolean hasAllKeys = !source.getInfo().getOrDefault("cluster_enabled", "0").equals("1");
+            boolean hasAllKeys =
+                    !source.getInfo().getOrDefault("cluster_enabled", "0").equals("1");
             if (!hasAllKeys && (mode.isFollowing() || mode.deletesMissing())) {
-                throw new CliException("--follow and --delete-missing need a standalone source, but it has cluster_enabled=1");
+                throw new CliException(
+                        "--follow and --delete-missing need a standalone source, but it has cluster_enabled=1");
             } else if (!hasAllKeys) {
-                TransferReport.printNotice("The source is one node of a Redis cluster; repeat the command for each primary");
+                TransferReport.printNotice(
+                        "The source is one node of a Redis cluster; repeat the command for each primary");
             }
             printOtherDatabases(source.getInfo(), server.database());
             if (mode.isComparing()) {
-                try (ClusterSink<KeyComparer> sink = createComparingSink(source.getReader().getDeadlineToleranceMillis())) {
+                try (ClusterSink<KeyComparer> sink =
+                        createComparingSink(source.getReader().getDeadlineToleranceMillis())) {
                     if (hasAllKeys) {
                         yieldMissingKeys(source, sink);
                     }
@@ -78,10 +82,12 @@ public final class Import implements AutoCloseable {
 
     private void copyServer(Endpoint server, ServerSource source) throws IOException {
         if (mode.isFollowing() && !mode.deletesMissing() && new ServerReader(clusterConnection, report).hasKeys()) {
-            throw new CliException("--follow needs an empty cluster, or --delete-missing, which deletes the keys that the source lacks");
+            throw new CliException(
+                    "--follow needs an empty cluster, or --delete-missing, which deletes the keys that the source lacks");
         }
         if (mode.deletesMissing() && !source.getReader().hasKeys()) {
-            throw new CliException("the source's database=" + server.database() + " is empty, so --delete-missing would delete every key");
+            throw new CliException("the source's database=" + server.database()
+                    + " is empty, so --delete-missing would delete every key");
         }
         // Tracking begins first, so a key that is deleted after its check below is still deleted in the cluster.
         try (ChangeTracker tracker = mode.isFollowing() ? new ChangeTracker(server) : null;
@@ -96,7 +102,8 @@ public final class Import implements AutoCloseable {
     private void copyKeys(KeySource source, KeySink sink) throws IOException {
         String identity = source.readIdentity();
         ProgressFile progressFile = new ProgressFile(identity == null ? null : "import " + clusterId + " " + identity);
-        new TransferRun(source, sink, report, progressFile).transferKeys(mode.isRestarting() ? null : progressFile.readProgress());
+        new TransferRun(source, sink, report, progressFile)
+                .transferKeys(mode.isRestarting() ? null : progressFile.readProgress());
         progressFile.deleteFile();
     }
 
@@ -129,8 +136,8 @@ public final class Import implements AutoCloseable {
     private static void printOtherDatabases(Map<String, String> info, int database) {
         info.forEach((name, text) -> {
             if (name.matches("db[0-9]+") && !name.equals("db" + database)) {
-                TransferReport.printNotice("Ignoring the source's database " + name.substring(2) + " with " + text.split(",", 2)[0]
-                        + "; end the URL in /" + name.substring(2) + " to select it");
+                TransferReport.printNotice("Ignoring the source's database " + name.substring(2) + " with "
+                        + text.split(",", 2)[0] + "; end the URL in /" + name.substring(2) + " to select it");
             }
         });
     }

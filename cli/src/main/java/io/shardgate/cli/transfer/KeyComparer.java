@@ -32,13 +32,17 @@ final class KeyComparer implements ClusterSink.BatchHandler {
 
     @Override
     public void handleBatch(List<ClusterSink.Item> items) throws IOException {
-        List<List<byte[][]>> reads = items.stream().map(item -> listReads(item.change())).toList();
-        List<@Nullable Object> replies = connection.executeCommands(reads.stream().flatMap(List::stream).toList());
+        List<List<byte[][]>> reads =
+                items.stream().map(item -> listReads(item.change())).toList();
+        List<@Nullable Object> replies =
+                connection.executeCommands(reads.stream().flatMap(List::stream).toList());
         int replyIndex = 0;
         for (int index = 0; index < items.size(); index++) {
             ClusterSink.Item item = items.get(index);
             if (openHash != null
-                    && !(item.change() instanceof KeyChange.HashFields hash && !hash.isWhole() && Arrays.equals(hash.key(), openHash.key()))) {
+                    && !(item.change() instanceof KeyChange.HashFields hash
+                            && !hash.isWhole()
+                            && Arrays.equals(hash.key(), openHash.key()))) {
                 finishHash();
             }
             int endIndex = replyIndex + reads.get(index).size();
@@ -73,7 +77,9 @@ final class KeyComparer implements ClusterSink.BatchHandler {
             reads.add(createCommand("GET", change.key()));
         } else if (change instanceof KeyChange.HashFields hash && !hash.fields().isEmpty()) {
             for (List<Field> part : KeyWriter.splitFields(hash.fields())) {
-                reads.add(createCommand(Stream.concat(Stream.of("HMGET", hash.key()), part.stream().map(Field::name)).toArray()));
+                reads.add(createCommand(Stream.concat(
+                                Stream.of("HMGET", hash.key()), part.stream().map(Field::name))
+                        .toArray()));
             }
             reads.add(createCommand("HLEN", hash.key()));
         }
@@ -99,8 +105,10 @@ final class KeyComparer implements ClusterSink.BatchHandler {
             return isAbsenceExpected || TransferReport.isExpired(change) ? null : "the cluster lacks it";
         } else if (isAbsenceExpected) {
             return "the cluster has it, but the source does not";
-        } else if (Math.abs(Math.max(KeyHead.NO_DEADLINE, deadlineMillis) - change.deadlineMillis()) > deadlineToleranceMillis) {
-            return "the cluster has deadlineMillis=" + formatDeadline(deadlineMillis) + ", expected " + formatDeadline(change.deadlineMillis());
+        } else if (Math.abs(Math.max(KeyHead.NO_DEADLINE, deadlineMillis) - change.deadlineMillis())
+                > deadlineToleranceMillis) {
+            return "the cluster has deadlineMillis=" + formatDeadline(deadlineMillis) + ", expected "
+                    + formatDeadline(change.deadlineMillis());
         } else if (change instanceof KeyChange.StringValue string && !hasValue(replies.getFirst(), string.value())) {
             return "the cluster has another value";
         }
@@ -115,7 +123,8 @@ final class KeyComparer implements ClusterSink.BatchHandler {
             for (Object value : connection.castReply(reply, List.class)) {
                 Field field = hash.fields().get(fieldIndex++);
                 if (field.kind() == Field.Kind.DELETION ? value != null : !hasValue(value, field.value())) {
-                    return "the cluster " + (value == null ? "lacks" : "has another value of") + " field=" + KeyJson.formatBytes(field.name());
+                    return "the cluster " + (value == null ? "lacks" : "has another value of") + " field="
+                            + KeyJson.formatBytes(field.name());
                 }
             }
         }
@@ -123,13 +132,16 @@ final class KeyComparer implements ClusterSink.BatchHandler {
         if (hash.isWhole()) {
             openHash = new OpenHash(lineNumber, hash.key(), countValues(hash), actualCount);
         } else if (openHash != null) {
-            openHash = new OpenHash(openHash.lineNumber(), hash.key(), openHash.expectedCount() + countValues(hash), actualCount);
+            openHash = new OpenHash(
+                    openHash.lineNumber(), hash.key(), openHash.expectedCount() + countValues(hash), actualCount);
         }
         return null;
     }
 
     private static long countValues(KeyChange.HashFields hash) {
-        return hash.fields().stream().filter(field -> field.kind() != Field.Kind.DELETION).count();
+        return hash.fields().stream()
+                .filter(field -> field.kind() != Field.Kind.DELETION)
+                .count();
     }
 
     private static boolean hasValue(@Nullable Object reply, byte[] expected) {

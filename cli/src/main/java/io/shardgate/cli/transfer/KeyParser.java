@@ -22,7 +22,9 @@ import tools.jackson.core.json.JsonFactory;
 /** Parses one line. It refuses whatever it would have to ignore or guess, so that no data is lost silently. */
 final class KeyParser {
     private static final JsonFactory FACTORY = JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(LineReader.MAX_LINE_BYTES)
+                    .build())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
@@ -63,14 +65,19 @@ final class KeyParser {
             throw new IllegalArgumentException("property \"key\" is missing");
         }
         String actualType = requireNonNullElse(type, fields == null ? "string" : "hash");
-        checkInput(value == null || actualType.equals("string"), "property \"value\" needs type=string; a hash has \"fields\"");
-        checkInput((fields == null && isWhole) || actualType.equals("hash"), "properties \"fields\" and \"whole\" need type=hash");
+        checkInput(
+                value == null || actualType.equals("string"),
+                "property \"value\" needs type=string; a hash has \"fields\"");
+        checkInput(
+                (fields == null && isWhole) || actualType.equals("hash"),
+                "properties \"fields\" and \"whole\" need type=hash");
         return switch (actualType) {
             case "string" -> new KeyChange.StringValue(key, requireProperty(value, "value"), deadlineMillis);
             case "hash" -> new KeyChange.HashFields(key, isWhole, requireProperty(fields, "fields"), deadlineMillis);
             case "deadline" -> new KeyChange.Deadline(key, deadlineMillis);
             case "none" -> new KeyChange.Deletion(key);
-            default -> throw new IllegalArgumentException("type=" + actualType + " cannot be stored, expected string or hash");
+            default ->
+                throw new IllegalArgumentException("type=" + actualType + " cannot be stored, expected string or hash");
         };
     }
 
@@ -90,8 +97,9 @@ final class KeyParser {
                         "property \"deadlineMillis\" must be a positive integer");
                 deadlineMillis = parser.getLongValue();
             }
-            default -> throw new IllegalArgumentException("unknown property \"" + name
-                    + "\", expected key, type, value, fields, whole or deadlineMillis");
+            default ->
+                throw new IllegalArgumentException("unknown property \"" + name
+                        + "\", expected key, type, value, fields, whole or deadlineMillis");
         }
     }
 
@@ -125,7 +133,9 @@ final class KeyParser {
         if (parser.currentToken().isScalarValue() && !parser.hasToken(JsonToken.VALUE_NULL)) {
             return encodeText(parser.getString());
         }
-        if (parser.hasToken(JsonToken.START_OBJECT) && "base64".equals(parser.nextName()) && parser.nextToken() == JsonToken.VALUE_STRING) {
+        if (parser.hasToken(JsonToken.START_OBJECT)
+                && "base64".equals(parser.nextName())
+                && parser.nextToken() == JsonToken.VALUE_STRING) {
             byte[] bytes = Base64.getDecoder().decode(parser.getString());
             if (parser.nextToken() == JsonToken.END_OBJECT) {
                 return bytes;

@@ -34,8 +34,10 @@ record KeyWriter(ServerConnection connection, TransferReport report) implements 
         int startIndex = 0;
         long byteCount = 0;
         for (int index = 0; index < fields.size(); index++) {
-            long fieldBytes = (long) fields.get(index).name().length + fields.get(index).value().length;
-            if (index > startIndex && (byteCount + fieldBytes > MAX_PART_BYTES || index - startIndex == MAX_PART_FIELD_COUNT)) {
+            long fieldBytes =
+                    (long) fields.get(index).name().length + fields.get(index).value().length;
+            if (index > startIndex
+                    && (byteCount + fieldBytes > MAX_PART_BYTES || index - startIndex == MAX_PART_FIELD_COUNT)) {
                 parts.add(fields.subList(startIndex, index));
                 startIndex = index;
                 byteCount = 0;
@@ -59,7 +61,9 @@ record KeyWriter(ServerConnection connection, TransferReport report) implements 
         if (nameBytes > Limits.MAX_NAME_BYTES) {
             return Limits.formatSizeError("key or field name", nameBytes, Limits.MAX_NAME_BYTES);
         }
-        return valueBytes > Limits.MAX_VALUE_BYTES ? Limits.formatSizeError("value", valueBytes, Limits.MAX_VALUE_BYTES) : null;
+        return valueBytes > Limits.MAX_VALUE_BYTES
+                ? Limits.formatSizeError("value", valueBytes, Limits.MAX_VALUE_BYTES)
+                : null;
     }
 
     /** Returns the message of an error that concerns one key, or null for any other reply. Throws any other error. */
@@ -87,7 +91,8 @@ record KeyWriter(ServerConnection connection, TransferReport report) implements 
                 report.addProblem(item.lineNumber(), item.change().key(), problem);
             }
         }
-        Iterator<@Nullable Object> replies = connection.executeCommands(commands).iterator();
+        Iterator<@Nullable Object> replies =
+                connection.executeCommands(commands).iterator();
         for (Write write : writes) {
             String problem = null;
             for (int index = 0; index < write.commandCount(); index++) {
@@ -97,7 +102,8 @@ record KeyWriter(ServerConnection connection, TransferReport report) implements 
             if (problem == null) {
                 report.addChange(write.item().change());
             } else {
-                report.addProblem(write.item().lineNumber(), write.item().change().key(), problem);
+                report.addProblem(
+                        write.item().lineNumber(), write.item().change().key(), problem);
             }
         }
     }
@@ -130,7 +136,8 @@ record KeyWriter(ServerConnection connection, TransferReport report) implements 
         }
         for (int index = 0; index < part.size(); ) {
             Field.Kind kind = part.get(index).kind();
-            List<byte[]> step = new ArrayList<>(List.of(createCommand(kind == Field.Kind.DELETION ? "HDEL" : "HSET", hash.key())));
+            List<byte[]> step =
+                    new ArrayList<>(List.of(createCommand(kind == Field.Kind.DELETION ? "HDEL" : "HSET", hash.key())));
             for (; index < part.size() && part.get(index).kind() == kind; index++) {
                 step.add(part.get(index).name());
                 if (kind != Field.Kind.DELETION) {

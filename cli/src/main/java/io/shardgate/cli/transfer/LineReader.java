@@ -58,7 +58,8 @@ final class LineReader {
 
     /** The bytes are valid until the next read. Concatenated files have byte order marks in later lines too; they become spaces. */
     byte[] getLine() {
-        if (lineLength >= BYTE_ORDER_MARK.length && Arrays.equals(line, 0, BYTE_ORDER_MARK.length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
+        if (lineLength >= BYTE_ORDER_MARK.length
+                && Arrays.equals(line, 0, BYTE_ORDER_MARK.length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
             Arrays.fill(line, 0, BYTE_ORDER_MARK.length, (byte) ' ');
         }
         return line;
@@ -103,7 +104,8 @@ final class LineReader {
         String prefix = new String(input.readNBytes("VALKEY0".length()), ISO_8859_1);
         input.reset();
         if (prefix.startsWith("REDIS0") || prefix.startsWith("VALKEY0")) {
-            throw new CliException("the input is an RDB file; start a Valkey server on it, and import its redis:// URL");
+            throw new CliException(
+                    "the input is an RDB file; start a Valkey server on it, and import its redis:// URL");
         } else if (prefix.startsWith("\037\213")) {
             return decodeInput(new GZIPInputStream(input, BUFFER_BYTES));
         } else if (prefix.startsWith("\377\376") || prefix.startsWith("\376\377")) {

@@ -29,7 +29,12 @@ final class ProgressFile {
 
     /** {@code identity} covers the source's content and the destination. Without one, nothing is saved. */
     ProgressFile(@Nullable String identity) {
-        this(identity == null ? null : UserCache.getDirectory().resolve("transfer-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8))), SAVE_INTERVAL);
+        this(
+                identity == null
+                        ? null
+                        : UserCache.getDirectory()
+                                .resolve("transfer-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8))),
+                SAVE_INTERVAL);
     }
 
     ProgressFile(@Nullable Path path, Duration saveInterval) {

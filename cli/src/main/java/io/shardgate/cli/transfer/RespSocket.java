@@ -40,7 +40,8 @@ final class RespSocket implements AutoCloseable {
             socket.connect(new InetSocketAddress(address.getHostString(), address.getPort()), CONNECT_TIMEOUT_MILLIS);
             socket.setTcpNoDelay(true);
             socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
-            RespSocket connection = new RespSocket(addTls(socket, endpoint.settings().getSslContext(), address));
+            RespSocket connection =
+                    new RespSocket(addTls(socket, endpoint.settings().getSslContext(), address));
             connection.performHandshake(endpoint);
             // The other half of the timeout is for another router.
             socket.setSoTimeout(Math.clamp(endpoint.timeout().toMillis() / 2, 1, Integer.MAX_VALUE));
@@ -57,7 +58,9 @@ final class RespSocket implements AutoCloseable {
     /** Encodes each argument that is no byte array as text. */
     static byte[][] createCommand(Object... arguments) {
         return Stream.of(arguments)
-                .map(argument -> argument instanceof byte[] bytes ? bytes : argument.toString().getBytes(UTF_8))
+                .map(argument -> argument instanceof byte[] bytes
+                        ? bytes
+                        : argument.toString().getBytes(UTF_8))
                 .toArray(byte[][]::new);
     }
 

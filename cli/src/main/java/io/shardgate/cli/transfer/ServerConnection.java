@@ -77,7 +77,8 @@ final class ServerConnection implements AutoCloseable {
 
     @Nullable
     Object executeCommand(Object... arguments) throws IOException {
-        return executeCommands(List.<byte[][]>of(RespSocket.createCommand(arguments))).getFirst();
+        return executeCommands(List.<byte[][]>of(RespSocket.createCommand(arguments)))
+                .getFirst();
     }
 
     /** Returns the fields of the sections that {@code INFO} replies for {@code section}. */
@@ -93,7 +94,9 @@ final class ServerConnection implements AutoCloseable {
     <T> T castReply(@Nullable Object reply, Class<T> type) {
         if (reply == null || !type.isInstance(reply)) {
             throw new CliException("the " + endpoint.role() + " replied: "
-                    + (reply instanceof ErrorReply error ? error.message() : reply + ", expected a " + type.getSimpleName()));
+                    + (reply instanceof ErrorReply error
+                            ? error.message()
+                            : reply + ", expected a " + type.getSimpleName()));
         }
         return type.cast(reply);
     }
@@ -112,7 +115,8 @@ final class ServerConnection implements AutoCloseable {
         connection.sendCommands(commands);
         List<@Nullable Object> replies = new ArrayList<>();
         long byteCount = 0;
-        while (replies.size() < commands.size() && (byteCount < MAX_BATCH_REPLY_BYTES || replies.size() < minReplyCount)) {
+        while (replies.size() < commands.size()
+                && (byteCount < MAX_BATCH_REPLY_BYTES || replies.size() < minReplyCount)) {
             RespReplyParser parser;
             try {
                 parser = connection.receiveReply();
@@ -142,7 +146,9 @@ final class ServerConnection implements AutoCloseable {
             } catch (IOException e) {
                 if (attemptCount == addresses.size()) {
                     throw new IOException(
-                            "cannot connect to the " + endpoint.role() + " at " + address.getHostString() + ":" + address.getPort() + ": " + e, e);
+                            "cannot connect to the " + endpoint.role() + " at " + address.getHostString() + ":"
+                                    + address.getPort() + ": " + e,
+                            e);
                 }
             }
         }

@@ -66,7 +66,10 @@ final class ServerReader {
 
     /** Returns those of {@code keys} that the server lacks. */
     List<byte[]> listAbsentKeys(List<byte[]> keys) throws IOException {
-        return readTypes(keys).stream().filter(key -> key.type().equals("none")).map(TypedKey::key).toList();
+        return readTypes(keys).stream()
+                .filter(key -> key.type().equals("none"))
+                .map(TypedKey::key)
+                .toList();
     }
 
     void readKeys(List<byte[]> keys, KeySource.Listener listener) throws IOException {
@@ -86,7 +89,8 @@ final class ServerReader {
     }
 
     private List<TypedKey> readTypes(List<byte[]> keys) throws IOException {
-        List<@Nullable Object> types = connection.executeCommands(keys.stream().map(key -> createCommand("TYPE", key)).toList());
+        List<@Nullable Object> types = connection.executeCommands(
+                keys.stream().map(key -> createCommand("TYPE", key)).toList());
         return IntStream.range(0, keys.size())
                 .mapToObj(index -> new TypedKey(keys.get(index), connection.castReply(types.get(index), String.class)))
                 .toList();
@@ -94,11 +98,15 @@ final class ServerReader {
 
     /** Reads a prefix of {@code keys}, and returns its size. */
     private int readBatch(List<TypedKey> keys, KeySource.Listener listener) throws IOException {
-        List<byte[][]> commands = keys.stream().flatMap(key -> listReads(key, 0, MAX_BATCH_SIZE).stream()).toList();
+        List<byte[][]> commands = keys.stream()
+                .flatMap(key -> listReads(key, 0, MAX_BATCH_SIZE).stream())
+                .toList();
         int readCount = commands.size() / keys.size();
         List<@Nullable Object> replies = connection.executePrefix(commands, readCount);
         int keyCount = replies.size() / readCount;
-        batchSize = keyCount < keys.size() ? Math.max(1, keyCount / 2) : Math.min(MAX_BATCH_SIZE, batchSize + batchSize / 4 + 1);
+        batchSize = keyCount < keys.size()
+                ? Math.max(1, keyCount / 2)
+                : Math.min(MAX_BATCH_SIZE, batchSize + batchSize / 4 + 1);
         if (keyCount == 0) {
             readKey(keys.getFirst(), List.of(), listener);
             return 1;
@@ -120,7 +128,8 @@ final class ServerReader {
     }
 
     /** {@code firstReplies} answer {@link #listReads}, and are empty if the value or its first page is too large for one reply. */
-    private void readKey(TypedKey key, List<@Nullable Object> firstReplies, KeySource.Listener listener) throws IOException {
+    private void readKey(TypedKey key, List<@Nullable Object> firstReplies, KeySource.Listener listener)
+            throws IOException {
         List<@Nullable Object> replies = firstReplies;
         int pageSize = MAX_BATCH_SIZE;
         long cursor = 0;
@@ -131,8 +140,10 @@ final class ServerReader {
                 return;
             } else if (replies.isEmpty()) {
                 pageSize /= 10;
-            } else if (replies.getFirst() instanceof ErrorReply error && error.message().startsWith("WRONGTYPE")) {
-                readKeys(List.<byte[]>of(key.key()), listener); // A client has replaced the key since its type was read.
+            } else if (replies.getFirst() instanceof ErrorReply error
+                    && error.message().startsWith("WRONGTYPE")) {
+                readKeys(
+                        List.<byte[]>of(key.key()), listener); // A client has replaced the key since its type was read.
                 return;
             } else if (replies.getFirst() == null || connection.castReply(replies.get(1), Long.class) == ABSENT) {
                 listener.acceptChange(new KeyChange.Deletion(key.key()), 0);
@@ -144,7 +155,8 @@ final class ServerReader {
                 Page page = parsePage(replies.getFirst());
                 for (List<Field> part : KeyWriter.splitFields(parseFields(key.key(), page.elements()))) {
                     if (!part.isEmpty()) {
-                        listener.acceptChange(new KeyChange.HashFields(key.key(), isFirstPart, part, parseDeadline(replies)), 0);
+                        listener.acceptChange(
+                                new KeyChange.HashFields(key.key(), isFirstPart, part, parseDeadline(replies)), 0);
                         isFirstPart = false;
                     }
                 }
@@ -174,10 +186,14 @@ final class ServerReader {
                 .mapToObj(index -> Field.createValue(elements.get(2 * index), elements.get(2 * index + 1)))
                 .toList();
         if (hasFieldDeadlines && !fields.isEmpty()) {
-            Object[] command = Stream.concat(Stream.of("HPTTL", key, "FIELDS", fields.size()), fields.stream().map(Field::name)).toArray();
+            Object[] command = Stream.concat(
+                            Stream.of("HPTTL", key, "FIELDS", fields.size()),
+                            fields.stream().map(Field::name))
+                    .toArray();
             if (connection.executeCommand(command) instanceof List<?> times
                     && times.stream().anyMatch(time -> time instanceof Long millis && millis >= 0)) {
-                report.addProblem(0, key, "the deadlines of its fields cannot be stored, so those fields will not expire");
+                report.addProblem(
+                        0, key, "the deadlines of its fields cannot be stored, so those fields will not expire");
             }
         }
         return fields;
@@ -186,7 +202,9 @@ final class ServerReader {
     private Page parsePage(@Nullable Object reply) {
         List<?> page = connection.castReply(reply, List.class);
         List<?> elements = connection.castReply(page.getLast(), List.class);
-        return new Page(parseNumber(page.getFirst()), elements.stream().map(byte[].class::cast).toList());
+        return new Page(
+                parseNumber(page.getFirst()),
+                elements.stream().map(byte[].class::cast).toList());
     }
 
     private long parseNumber(Object reply) {

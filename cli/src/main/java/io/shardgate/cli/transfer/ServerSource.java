@@ -32,8 +32,14 @@ final class ServerSource implements KeySource {
     /** A restart of Redis changes its cursors. After a write, the keys that were copied may be outdated. */
     @Override
     public @Nullable String readIdentity() {
-        return Stream.of("run_id", "rdb_changes_since_last_save", "rdb_last_save_time").allMatch(info::containsKey)
-                ? String.join(" ", info.get("run_id"), info.get("rdb_changes_since_last_save"), info.get("rdb_last_save_time"), "db" + database)
+        return Stream.of("run_id", "rdb_changes_since_last_save", "rdb_last_save_time")
+                        .allMatch(info::containsKey)
+                ? String.join(
+                        " ",
+                        info.get("run_id"),
+                        info.get("rdb_changes_since_last_save"),
+                        info.get("rdb_last_save_time"),
+                        "db" + database)
                 : null;
     }
 
@@ -52,8 +58,10 @@ final class ServerSource implements KeySource {
             reader.readKeys(page.elements(), listener);
             scannedCount += page.elements().size();
             cursor = page.nextCursor();
-            if (info.containsKey("run_id") && !info.get("run_id").equals(connection.readInfo("server").get("run_id"))) {
-                throw new IOException("the source has restarted or failed over, which invalidates its cursors; repeat the command");
+            if (info.containsKey("run_id")
+                    && !info.get("run_id").equals(connection.readInfo("server").get("run_id"))) {
+                throw new IOException(
+                        "the source has restarted or failed over, which invalidates its cursors; repeat the command");
             } else if (cursor == 0) {
                 return;
             }

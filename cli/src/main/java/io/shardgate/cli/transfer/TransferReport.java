@@ -40,7 +40,8 @@ public final class TransferReport {
 
     /** Returns whether {@code change} replaces its key by a value, or by the first part of one. */
     static boolean beginsValue(KeyChange change) {
-        return change instanceof KeyChange.StringValue || (change instanceof KeyChange.HashFields hash && hash.isWhole());
+        return change instanceof KeyChange.StringValue
+                || (change instanceof KeyChange.HashFields hash && hash.isWhole());
     }
 
     static long countBytes(KeyChange change) {
@@ -48,7 +49,9 @@ public final class TransferReport {
                 + switch (change) {
                     case KeyChange.StringValue string -> string.value().length;
                     case KeyChange.HashFields hash ->
-                        hash.fields().stream().mapToLong(field -> (long) field.name().length + field.value().length).sum();
+                        hash.fields().stream()
+                                .mapToLong(field -> (long) field.name().length + field.value().length)
+                                .sum();
                     case KeyChange.Deletion _, KeyChange.Deadline _ -> 0;
                 };
     }
@@ -70,7 +73,9 @@ public final class TransferReport {
     /** {@code lineNumber} is 0 for a key of a server. */
     synchronized void addProblem(long lineNumber, byte @Nullable [] key, String reason) {
         String message = (lineNumber == 0 ? "" : "line " + lineNumber + ": ")
-                + (key == null ? "" : "key=" + shortenText(KeyJson.formatBytes(key).toString()) + ": ")
+                + (key == null
+                        ? ""
+                        : "key=" + shortenText(KeyJson.formatBytes(key).toString()) + ": ")
                 + shortenText(reason);
         if (recentMessages.add(message)) {
             problemCount++;

@@ -56,7 +56,8 @@ record TransferRun(KeySource source, KeySink sink, TransferReport report, Progre
                     fraction < 0 ? "" : Math.min(99, (int) (100 * fraction)) + "%: ",
                     counts.keyCount(),
                     Units.formatSize(counts.byteCount()),
-                    Units.formatSize((long) ((counts.byteCount() - startByteCount) * 1e9 / (System.nanoTime() - startNanos))),
+                    Units.formatSize(
+                            (long) ((counts.byteCount() - startByteCount) * 1e9 / (System.nanoTime() - startNanos))),
                     counts.problemCount()));
         }
     }

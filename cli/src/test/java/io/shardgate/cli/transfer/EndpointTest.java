@@ -18,7 +18,8 @@ class EndpointTest {
         "valkeys://ann:x:y@[::1]:7, ::1, 7, 0, ann, x:y, true",
         "redis://ann@host, host, 6379, 0, ann, default, false"
     })
-    void parsesEachPartOfAUrl(String url, String host, int port, int database, String user, String password, boolean usesTls) {
+    void parsesEachPartOfAUrl(
+            String url, String host, int port, int database, String user, String password, boolean usesTls) {
         Endpoint endpoint = Endpoint.parseUrl(url, "default", null, Duration.ZERO);
 
         assertThat(endpoint.settings().getRouters()).containsExactly(InetSocketAddress.createUnresolved(host, port));
@@ -29,7 +30,13 @@ class EndpointTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"redis://:secret@", "redis://:secret /@host", "redis://:secret/@host", "redis://:secret@host?db=1"})
+    @ValueSource(
+            strings = {
+                "redis://:secret@",
+                "redis://:secret /@host",
+                "redis://:secret/@host",
+                "redis://:secret@host?db=1"
+            })
     void errorOmitsThePassword(String url) {
         assertThatThrownBy(() -> Endpoint.parseUrl(url, null, null, Duration.ZERO))
                 .hasMessageContaining("must have the form")

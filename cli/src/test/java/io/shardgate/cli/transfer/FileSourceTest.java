@@ -68,7 +68,8 @@ class FileSourceTest {
         for (byte[] content : listVariants(LINES)) {
             assertThat(readLines(content)).isEqualTo(LINES);
         }
-        assertThat(readLines(("\n \t\n" + String.join("\r\n\r\n\uFEFF", LINES) + "\n\uFEFF").getBytes(UTF_8))).isEqualTo(LINES);
+        assertThat(readLines(("\n \t\n" + String.join("\r\n\r\n\uFEFF", LINES) + "\n\uFEFF").getBytes(UTF_8)))
+                .isEqualTo(LINES);
         assertThat(readLines(new byte[0])).isEmpty();
         assertThat(problems).isEmpty();
     }
@@ -131,7 +132,8 @@ class FileSourceTest {
     void truncatedArchiveAndRdbFileAreErrors() throws IOException {
         byte[] archive = compressBytes(String.join("\n", LINES).getBytes(UTF_8));
 
-        assertThatThrownBy(() -> readLines(Arrays.copyOf(archive, archive.length - 20))).hasMessageContaining("from line ");
+        assertThatThrownBy(() -> readLines(Arrays.copyOf(archive, archive.length - 20)))
+                .hasMessageContaining("from line ");
         assertThatThrownBy(() -> readLines("VALKEY080".getBytes(UTF_8))).hasMessageContaining("RDB file");
     }
 
