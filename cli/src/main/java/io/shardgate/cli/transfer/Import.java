@@ -8,6 +8,8 @@ import java.util.Map;
 /** Copies a source into a cluster, or compares the two. A result without problems means that the cluster has every key of the source. */
 public final class Import implements AutoCloseable {
     /**
+     * What an import does beyond copying.
+     *
      * @param isComparing nothing is written, and each difference is a problem
      * @param isFollowing the source's changes are copied until it is fenced
      * @param deletesMissing the cluster's keys that the source lacks are deleted

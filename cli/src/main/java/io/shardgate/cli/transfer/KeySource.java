@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** Keys in a fixed order. Reading from a position yields everything that was not yielded before that position was reported. */
 interface KeySource {
     /**
+     * A point from which reading can resume.
+     *
      * @param offset a byte offset or a cursor
      * @param itemCount the number of lines or keys before it
      */

@@ -17,6 +17,8 @@ public final class TransferReport {
     private static final int MAX_MESSAGE_LENGTH = 500;
 
     /**
+     * The totals of a run and of those that it resumes.
+     *
      * @param keyCount the strings and hashes, without the expired ones
      * @param byteCount the size of the keys, field names and values
      * @param expiredCount the keys whose deadline had passed
