@@ -15,6 +15,9 @@ participants never got an entry.
 **Cost.** A folded entry takes 9 bytes and its shard ID, so a token holds about 35. A session can get one `BADTOKEN` from a recovery that lost none of its writes. `CALL` needs a
 push with the participants. A read-only transaction folds entries during an upgrade too, so routers send them as negative numbers, which a node of 0.2.0 accepts.
 
+**Gain.** A missing entry had made every reply of a shard with a past transaction drop the others, so a session that alternated between two such shards read fresh
+forever. A folded entry keeps its sequence, so only a later transaction folds the others.
+
 **Not covered.** An entry that a full token evicts, or that `TOKENMERGE` omits, is still missing.
 
 **Tests.** `TradeRecoveryTest`, `SessionEntriesTest`, `clients/testdata/call-scenarios.txt`.

@@ -40,6 +40,7 @@ export class Call {
   private requestId = "";
   private hasUnknownAttempt = false;
   private replacementCount = 0;
+  private participants: [shardId: number, sequence: bigint][] | undefined;
 
   constructor(
     private readonly context: CallContext,
@@ -115,8 +116,10 @@ export class Call {
     );
   }
 
+  /** The session gets the entry together with the reply, which folds its other entries. */
   addParticipant(shardId: number, sequence: bigint): void {
-    if (!this.isFinished) this.entries.addParticipant(shardId, sequence);
+    this.participants ??= [];
+    this.participants.push([shardId, sequence]);
   }
 
   /** Replaces a generated request ID if `errorText` refuses its time and no attempt can have been applied. */
@@ -150,6 +153,8 @@ export class Call {
     const sequence = dropsOtherEntries ? -3n - encodedSequence : encodedSequence;
     if (sequence !== NO_SEQUENCE) this.entries.raiseEntry(shardId, sequence, this.invalidationCount);
     else if (hasRevealedState) this.entries.invalidateEntry(shardId);
-    if (dropsOtherEntries) this.entries.invalidateOtherEntries(shardId);
+    if (!dropsOtherEntries) return;
+    this.entries.invalidateOtherEntries(shardId);
+    for (const participant of this.participants ?? []) this.entries.addParticipant(...participant);
   }
 }

@@ -58,6 +58,7 @@ class Call:
         self._handle_outcome = handle_outcome
         self._has_unknown_attempt = False
         self._replacement_count = 0
+        self._participants: tuple[tuple[int, int], ...] = ()
         self._shard_id = shard_id = context.topology.find_shard_id(command.hash_tag)
         self._invalidation_count = entries.begin_call()
         self._sequence = entries.get_sequence(shard_id)
@@ -122,8 +123,8 @@ class Call:
         return True
 
     def add_participant(self, shard_id: int, sequence: int) -> None:
-        if not self.is_finished:
-            self._entries.add_participant(shard_id, sequence)
+        """The session gets the entry together with the reply, which folds its other entries."""
+        self._participants += ((shard_id, sequence),)
 
     def _finish_call(self, encoded_sequence: int, has_revealed_state: bool) -> bool:
         """Returns False if the call has finished before."""
@@ -151,3 +152,5 @@ class Call:
             self._entries.invalidate_entry(shard_id)
         if drops_other_entries:
             self._entries.invalidate_other_entries(shard_id)
+            for participant in self._participants:
+                self._entries.add_participant(*participant)

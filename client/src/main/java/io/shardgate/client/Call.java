@@ -1,5 +1,7 @@
 package io.shardgate.client;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -69,6 +71,7 @@ final class Call<T extends @Nullable Object> {
     private final int invalidationCount;
     private byte[] requestId;
     private int replacementCount;
+    private @Nullable Map<Integer, Long> participantSequences;
 
     /** {@code inFlightCount} already counts this call, and is decremented when it finishes. */
     Call(
@@ -95,11 +98,11 @@ final class Call<T extends @Nullable Object> {
         requestId = selectRequestId();
     }
 
+    /** The session gets the entry together with the reply, which folds its other entries. */
     void addParticipant(int participantShardId, long participantSequence) {
         synchronized (entries) {
-            if (!isFinished) {
-                entries.addParticipant(participantShardId, participantSequence);
-            }
+            participantSequences = participantSequences == null ? new LinkedHashMap<>() : participantSequences;
+            participantSequences.putIfAbsent(participantShardId, participantSequence);
         }
     }
 
@@ -297,6 +300,9 @@ final class Call<T extends @Nullable Object> {
         }
         if (CallSequences.dropsOtherEntries(encodedSequence)) {
             entries.invalidateOtherEntries(entryShardId);
+            if (participantSequences != null) {
+                participantSequences.forEach(entries::addParticipant);
+            }
         }
     }
 

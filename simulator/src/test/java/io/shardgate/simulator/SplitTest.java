@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.runtime.WorkerLane;
+import java.util.function.Predicate;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
@@ -155,6 +157,42 @@ class SplitTest extends SplitFixture {
         connection.sendCommand(List.of("SET", UPPER_KEY, "1"), _ -> {});
         assertThat(scenario.<Reply>awaitResult(callback -> connection.sendCommand(List.of("EXEC"), callback)))
                 .hasToString(isChanged ? "null" : "[OK]");
+    }
+
+    @Test
+    void primaryWhoseTrimWasDiscardedRepeatsItInItsNextTerm() {
+        scenario.runCommand("SET", LOWER_KEY, "1");
+        scenario.runCommand("SET", UPPER_KEY, "1");
+        scenario.runForMillis(1_000);
+        List<Integer> rowCounts = countRows();
+        StorageHost primary = scenario.getPrimary(0);
+        scenario.completeSplit(0);
+        // No other primary can then compute a step of the trim.
+        List<Fault> stalls = Stream.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0))
+                .map(host -> host.getProcess().stallLane(WorkerLane.READ))
+                .toList();
+        long splitIndex = primary.getStatus().lastIndex();
+        Predicate<Envelope> isTrimStep = Scenario.hasEntryAfter(splitIndex);
+        List<Envelope> steps = scenario.recordMessages(isTrimStep);
+        Fault stepLoss = scenario.network.dropMessages(isTrimStep);
+        scenario.awaitFirst(steps);
+        scenario.runForMillis(50);
+        stepLoss.endFault();
+        Fault isolation = scenario.network.dropMessages(Scenario.hasSender(primary));
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream()
+                .anyMatch(host -> !host.equals(primary) && host.getStatus().isServing()));
+        isolation.endFault();
+        // The coordinator would replace a primary whose recent latencies include the isolation.
+        scenario.runForMillis(3_000);
+        scenario.cluster.waitUntilHealthy();
+
+        scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, primary.getNodeId()), AdminResult.Done.class);
+        stalls.forEach(Fault::endFault);
+
+        scenario.cluster.waitUntilResolved(() -> Optional.of(countRows())
+                .filter(counts -> !counts.equals(rowCounts))
+                .map(counts -> "rowCounts=" + counts + ", expected " + rowCounts));
+        assertThat(scenario.getPrimary(0)).isEqualTo(primary);
     }
 
     @Test

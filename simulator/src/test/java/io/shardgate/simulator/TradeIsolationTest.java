@@ -199,4 +199,39 @@ class TradeIsolationTest extends TradeFixture {
         assertThat(queued.getLast().getText()).startsWith("CROSSSLOT");
         assertThat(requests).isEmpty();
     }
+
+    @Test
+    void watchAfterATradeWaitsForTheParticipantsWrite() {
+        Fault delay = startTradeUntil(CommandType.TXNRESOLVE);
+        List<Reply> replies = scenario.startPipeline(
+                "WATCH %1$s:other %1$s".formatted(buyerKey), "MULTI", "SET " + buyerKey + " sold", "EXEC");
+        scenario.runForMillis(20);
+        delay.endFault();
+
+        scenario.runUntil(() -> replies.size() == 4);
+        assertThat(replies.getLast()).hasToString("[OK]");
+    }
+
+    @Test
+    void sessionThatAlternatesBetweenShardsStopsReadingFreshAfterTheLastTrade() {
+        runLine(formatTrade());
+        waitUntilNoTransactionRows();
+        String token = readAlternately("NEW", 2);
+        List<Envelope> reads = scenario.recordMessages(isCommand(CommandType.TYPE));
+
+        readAlternately(token, 3);
+
+        assertThat(reads)
+                .hasSize(6)
+                .map(envelope -> (DataRequest) envelope.message())
+                .allMatch(read -> !read.isFresh() && read.tokenSequence() >= 0);
+    }
+
+    private String readAlternately(String firstToken, int roundCount) {
+        String token = firstToken;
+        for (int index = 0; index < 2 * roundCount; index++) {
+            token = runLine("SESSION " + token + " TYPE " + (index % 2 == 0 ? sellerKey : buyerKey)).getElement(0).getText();
+        }
+        return token;
+    }
 }

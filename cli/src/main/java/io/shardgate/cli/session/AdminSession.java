@@ -1,5 +1,7 @@
 package io.shardgate.cli.session;
 
+import io.shardgate.core.codec.Tag;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
@@ -126,9 +128,30 @@ public final class AdminSession implements AutoCloseable {
             } catch (IOException e) {
                 failure = e;
             }
+            checkUpgrade(request.command());
             progress.showText("Waiting for an elected coordinator");
         } while (deadline.waitForRetry());
         throw new CliException("no elected coordinator answered within %s: %s"
                 .formatted(Units.formatDuration(contactTimeout), failure.getMessage()));
+    }
+
+    /** A coordinator of an earlier release drops a command that it does not know, but answers a request for the status. */
+    private void checkUpgrade(AdminCommand unansweredCommand) {
+        int requiredLevel = unansweredCommand instanceof AdminCommand.ResolveShard
+                        || unansweredCommand instanceof AdminCommand.RestoreCluster
+                ? FormatLevels.MAX_SUPPORTED
+                : unansweredCommand.getClass().getAnnotation(Tag.class).level();
+        try {
+            if (requiredLevel == FormatLevels.MAX_SUPPORTED
+                    && client.sendRequest(ElectedCoordinatorClient.createRequest(new AdminCommand.GetStatus()))
+                            instanceof AdminResult.Status(ClusterStatus status)
+                    && status.formatLevel() < requiredLevel) {
+                throw new CliException(("the upgrade is unfinished: coordinatorId=%s has formatLevel=%d, and does not answer this command."
+                        + " Restart every process with this release, and run 'shardgate cluster upgrade'")
+                        .formatted(status.coordinatorId(), status.formatLevel()));
+            }
+        } catch (IOException _) {
+            // No coordinator is elected, which the caller reports.
+        }
     }
 }

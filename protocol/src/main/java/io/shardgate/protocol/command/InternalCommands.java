@@ -26,7 +26,7 @@ public final class InternalCommands {
 
     /**
      * Returns the read behind {@code WATCH key}; send it as a fresh read. It replies an integer, the shard's sequence,
-     * which is valid for every key of that shard.
+     * once no earlier transaction has a lock on {@code key}.
      *
      * @throws CommandException if {@code key} is too large
      */

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.dispatch.UpgradeErrors;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.ErrorCode;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CommandBatcher {
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
     private static final Set<ErrorCode> UNBATCH_CODES =
-            EnumSet.of(ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED);
+            EnumSet.of(ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED, ErrorCode.UPGRADE_UNFINISHED);
 
     private static final int MAX_BATCHED_STEP_COUNT = 64;
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
@@ -122,7 +123,7 @@ final class CommandBatcher {
         }
         for (int i = 0; i < batch.size(); i++) {
             PendingCommand pending = batch.get(i);
-            byte[] reply = replies.get(i);
+            byte[] reply = UpgradeErrors.convertReply(Objects.requireNonNull(pending.batchableCommand), replies.get(i));
             SessionOptions session = pending.session;
             byte[] prefix = session == null || reply[0] == '-'
                     ? null

@@ -419,7 +419,7 @@ final class MultiplexedCalls {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
                 boolean dropsEntries = supportsTransactions
-                        && result.dropsOtherEntries(FoldedSequences.discardIfFolded(tokenSequence));
+                        && result.dropsOtherEntries(tokenSequence);
                 announceParticipants(callId, result.participants());
                 announceShard(result.shardId());
                 writeReply(

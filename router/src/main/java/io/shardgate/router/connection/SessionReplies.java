@@ -26,11 +26,11 @@ final class SessionReplies {
         SessionToken newToken = token;
         for (CallResult result : results) {
             if (result.sequence() != NO_SEQUENCE) {
-                newToken = newToken.raiseEntry(result.shardId(), result.computeTokenEntry(getEntry(token, result)));
+                newToken = newToken.raiseEntry(result.shardId(), result.computeTokenEntry(getUnfoldedEntry(token, result)));
             }
         }
         for (CallResult result : results) {
-            if (result.sequence() != NO_SEQUENCE && result.dropsOtherEntries(getEntry(token, result))) {
+            if (result.sequence() != NO_SEQUENCE && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
                 newToken = newToken.foldOtherEntries(result.shardId());
             }
             for (CallResult.Participant participant : result.participants()) {
@@ -40,7 +40,7 @@ final class SessionReplies {
         return newToken;
     }
 
-    private static long getEntry(SessionToken token, CallResult result) {
+    private static long getUnfoldedEntry(SessionToken token, CallResult result) {
         return FoldedSequences.discardIfFolded(token.getInheritedSequence(result.shardId()));
     }
 
@@ -49,10 +49,10 @@ final class SessionReplies {
         if (session == null || reply[0] != '-' || result.sequence() == NO_SEQUENCE) {
             return false;
         }
-        long entry = getEntry(session.token(), result);
+        long entry = getUnfoldedEntry(session.token(), result);
         boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
         boolean dropsEntries =
-                result.dropsOtherEntries(entry) && session.token().hasOtherUnfoldedEntry(result.shardId());
+                result.dropsOtherEntries(session.token().getInheritedSequence(result.shardId())) && session.token().hasOtherUnfoldedEntry(result.shardId());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }

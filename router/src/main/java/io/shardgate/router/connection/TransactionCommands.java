@@ -139,19 +139,10 @@ final class TransactionCommands {
             throw new CommandException("ERR WATCH inside MULTI is not allowed");
         }
         List<byte[]> keys = Arrays.asList(arguments).subList(1, arguments.length);
-        List<ShardCommand> parts = new ArrayList<>();
-        int[] partIndexes = new int[keys.size()];
+        List<ShardCommand> parts = keys.stream()
+                .map(key -> new ShardCommand(router.getPools().computeShardId(key), InternalCommands.createWatch(key)))
+                .toList();
         long requestBytes = Arguments.estimateHeapBytes(arguments);
-
-        Map<Integer, Integer> partIndexesByShardId = new TreeMap<>();
-        for (int i = 0; i < keys.size(); i++) {
-            DataCommand read = InternalCommands.createWatch(keys.get(i));
-            int shardId = router.getPools().computeShardId(keys.get(i));
-            partIndexes[i] = partIndexesByShardId.computeIfAbsent(shardId, _ -> parts.size());
-            if (partIndexes[i] == parts.size()) {
-                parts.add(new ShardCommand(shardId, read));
-            }
-        }
         reserveBytes(requestBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
         if (transaction.watchStartNanos.isEmpty()) {
             transaction.watchStartNanos =
@@ -166,8 +157,8 @@ final class TransactionCommands {
                 watch,
                 requestBytes,
                 pending -> dataCommands.sendParts(pending, parts, results -> {
-                    for (int i = 0; i < partIndexes.length; i++) {
-                        watchedKeys.get(i).sequence = RespValues.readInteger(results[partIndexes[i]].reply(), 0);
+                    for (int i = 0; i < results.length; i++) {
+                        watchedKeys.get(i).sequence = RespValues.readInteger(results[i].reply(), 0);
                     }
                     pipeline.completeCommand(pending, null, RespValues.OK);
                 }));

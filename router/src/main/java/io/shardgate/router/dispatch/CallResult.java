@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
@@ -101,7 +102,9 @@ public record CallResult(
      * Returns whether the session must fold its entries of all other shards. The reply may be its first sight of a transaction, whose other
      * parts those entries may precede.
      */
-    public boolean dropsOtherEntries(long tokenSequence) {
+    public boolean dropsOtherEntries(long entry) {
+        // A folded entry still tells which transactions of its own shard the session has accounted for.
+        long tokenSequence = FoldedSequences.discardIfFolded(FoldedSequences.unfoldSequence(entry));
         return sequence != NO_SEQUENCE
                 && (transactionSequence == OWN_TRANSACTION
                         || (transactionSequence > 0 && tokenSequence < Math.min(sequence, transactionSequence)));

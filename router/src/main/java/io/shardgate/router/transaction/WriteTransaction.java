@@ -21,7 +21,6 @@ import java.util.function.Consumer;
  */
 final class WriteTransaction {
     private static final byte[] COMMIT_PREFIX = "*1\r\n".getBytes(US_ASCII);
-    private static final byte[] UNKNOWN_COMMAND_PREFIX = "-ERR unknown command".getBytes(US_ASCII);
 
     private final Attempts attempts;
     private final TransactionPlan plan;
@@ -43,8 +42,6 @@ final class WriteTransaction {
             decideAttempt(outcome.attempt(), outcome.votes());
         } else if (CommitCommands.isRetryError(failure.reply())) {
             attempts.scheduleRetry(failure.reply(), this::startAttempt);
-        } else if (RespValues.hasPrefix(failure.reply(), UNKNOWN_COMMAND_PREFIX)) {
-            callback.accept(CallResult.createCommandError(CommitCommands.UPGRADE_ERROR));
         } else {
             failUnlessDuplicate(outcome.attempt(), new CallResult(failure.status(), failure.reply(), NO_SEQUENCE));
         }

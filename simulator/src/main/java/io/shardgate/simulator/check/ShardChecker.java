@@ -54,7 +54,10 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         final Map<Epoch, Host> writersByEpoch = new HashMap<>();
         final Map<Long, Integer> groupIdsByGeneration = new HashMap<>();
         final TreeMap<Long, Epoch> epochsBySequence = new TreeMap<>();
+
+        /** Used only in a root, because a retry can reach any of its descendants. */
         final Map<String, Long> sequencesByRequestId = new HashMap<>();
+
         final Map<Long, Long> digestsBySequence = new HashMap<>();
         long shownSequence;
     }
@@ -91,7 +94,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     /** Allows a new sequence for a write that a forced recovery has kept without proof of its commit. */
     public void forgetSequence(int shardId, String requestId) {
-        getHistory(shardId).sequencesByRequestId.remove(requestId);
+        getHistory(ShardIds.getRootId(shardId)).sequencesByRequestId.remove(requestId);
     }
 
     @Override
@@ -184,10 +187,10 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         }
     }
 
-    private static void checkWrite(
+    private void checkWrite(
             StorageHost host, ShardHistory history, String requestId, DataRequest request, DataReply reply) {
         Long firstSequence = usesRequestId(request, reply)
-                ? history.sequencesByRequestId.putIfAbsent(requestId, reply.sequence())
+                ? getHistory(ShardIds.getRootId(request.shardId())).sequencesByRequestId.putIfAbsent(requestId, reply.sequence())
                 : null;
         if (firstSequence != null && firstSequence != reply.sequence()) {
             throw createViolation("AtMostOnceWrite", host + " had sequence=" + firstSequence + " and", request, reply);

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.recovery;
 
+import java.util.HashMap;
+import io.shardgate.protocol.ShardIds;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -85,7 +87,7 @@ final class LedgerWorkload {
     private final SeededRandom random;
     private final Players players;
     private final List<Write> acknowledgedWrites = new ArrayList<>();
-    private final Set<List<Long>> usedVersions = new HashSet<>();
+    private final Map<Long, List<Integer>> shardIdsByVersion = new HashMap<>();
     private final List<Runnable> openTransactions = new ArrayList<>();
     private int writeCount;
     private int runningCount;
@@ -253,10 +255,14 @@ final class LedgerWorkload {
         if (!reply.isError()) {
             write.token = reply.getElement(0).getText();
             write.version = getVersion(reply);
+            // Only shards without a common slot, such as siblings, may use the same version.
+            int shardId = players.findSmallestShardId(write.player);
+            List<Integer> shardIds = shardIdsByVersion.computeIfAbsent(write.version, _ -> new ArrayList<>());
             checkInvariant(
-                    usedVersions.add(List.of((long) players.findSmallestShardId(write.player), write.version)),
+                    shardIds.stream().noneMatch(otherId -> ShardIds.haveCommonSlots(otherId, shardId)),
                     "UniqueKeyVersion",
                     write);
+            shardIds.add(shardId);
             acknowledgedWrites.add(write);
         }
     }

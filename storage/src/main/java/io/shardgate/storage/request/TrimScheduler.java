@@ -46,7 +46,7 @@ final class TrimScheduler {
         int maxRowCount = Math.max(2, context.settings().getChunkBytes() / ENTRY_BYTES_PER_ROW);
         StoreView view = shard.getReplica().openAppendedView(Long.MAX_VALUE);
         view.runTask(WorkerLane.READ, () -> ShardTrim.computeNextStep(view, shardId, slots, maxRowCount), changes -> {
-            if (changes.isPresent() && changes.get().isEmpty()) {
+            if (changes.isPresent() && changes.get().isEmpty() && isWritable.getAsBoolean()) {
                 shard.markTrimmed();
                 isRunning = false;
             } else {

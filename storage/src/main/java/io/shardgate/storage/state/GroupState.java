@@ -202,6 +202,8 @@ public final class GroupState {
         for (ShardState shard : shards) {
             // A Split that survives takes effect before this member serves again.
             shard.isSplitAppended = false;
+            // The last steps of the trim may be among the discarded writes.
+            shard.isTrimmed = false;
             if (shard.replica != null) {
                 shard.replica.discardUncommittedWrites();
             }

@@ -43,8 +43,8 @@ public final class ShardState {
     /** This member has appended the shard's Split as the present primary. It is neither logged nor saved. */
     boolean isSplitAppended;
 
-    /** This member has found the trim complete as a primary. It is neither logged nor saved. */
-    private boolean isTrimmed;
+    /** This member has found the trim complete as the present primary. It is neither logged nor saved. */
+    boolean isTrimmed;
 
     /** The unfinished move into or out of the group. */
     @Nullable
