@@ -1,7 +1,5 @@
 package io.shardgate.client;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,6 +13,8 @@ import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.DataCommand;
 import java.lang.System.Logger.Level;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -1,8 +1,8 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.row.RowTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.row.RowTables;
 import io.shardgate.simulator.cluster.Reply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +62,9 @@ class SplitCommandsTest extends SplitFixture {
     private void assertOnlyLowerKeysExist() {
         assertThat(scenario.runCommand("DBSIZE")).hasToString("5");
         assertThat(scenario.runCommand("MGET", LOWER_KEY + 0, UPPER_KEY + 0)).hasToString("[1, null]");
-        assertThat(scenario.runCommand("GETREPLY", LOWER_KEY + 0, LOWER_KEY + 0)).hasToString("[OK]");
-        assertThat(scenario.runCommand("GETREPLY", UPPER_KEY + 0, UPPER_KEY + 0)).matches(Reply::isNull);
+        assertThat(scenario.runCommand("GETREPLY", LOWER_KEY + 0, LOWER_KEY + 0))
+                .hasToString("[OK]");
+        assertThat(scenario.runCommand("GETREPLY", UPPER_KEY + 0, UPPER_KEY + 0))
+                .matches(Reply::isNull);
     }
 }

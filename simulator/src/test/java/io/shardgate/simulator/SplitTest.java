@@ -1,7 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.runtime.WorkerLane;
-import java.util.function.Predicate;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
@@ -15,6 +13,7 @@ import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -27,6 +26,7 @@ import io.shardgate.storage.log.ControlEntry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -230,7 +230,9 @@ class TradeIsolationTest extends TradeFixture {
     private String readAlternately(String firstToken, int roundCount) {
         String token = firstToken;
         for (int index = 0; index < 2 * roundCount; index++) {
-            token = runLine("SESSION " + token + " TYPE " + (index % 2 == 0 ? sellerKey : buyerKey)).getElement(0).getText();
+            token = runLine("SESSION " + token + " TYPE " + (index % 2 == 0 ? sellerKey : buyerKey))
+                    .getElement(0)
+                    .getText();
         }
         return token;
     }

@@ -1,7 +1,5 @@
 package io.shardgate.cli.session;
 
-import io.shardgate.core.codec.Tag;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
@@ -9,6 +7,8 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.AdminMessage;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.CoordinatorDirectory;
@@ -146,9 +146,10 @@ public final class AdminSession implements AutoCloseable {
                     && client.sendRequest(ElectedCoordinatorClient.createRequest(new AdminCommand.GetStatus()))
                             instanceof AdminResult.Status(ClusterStatus status)
                     && status.formatLevel() < requiredLevel) {
-                throw new CliException(("the upgrade is unfinished: coordinatorId=%s has formatLevel=%d, and does not answer this command."
-                        + " Restart every process with this release, and run 'shardgate cluster upgrade'")
-                        .formatted(status.coordinatorId(), status.formatLevel()));
+                throw new CliException(
+                        ("the upgrade is unfinished: coordinatorId=%s has formatLevel=%d, and does not answer this command."
+                                        + " Restart every process with this release, and run 'shardgate cluster upgrade'")
+                                .formatted(status.coordinatorId(), status.formatLevel()));
             }
         } catch (IOException _) {
             // No coordinator is elected, which the caller reports.

@@ -57,7 +57,8 @@ final class KeyCommands {
                 reply.writeOk();
             }
             case SHARDWATCH -> {
-                // This waits for a lock, whose write would otherwise follow the watch although its transaction was acknowledged.
+                // This waits for a lock, whose write would otherwise follow the watch although its transaction was
+                // acknowledged.
                 keyspace.loadKey(arguments[1]);
                 keyspace.observeShard();
                 reply.writeInteger(keyspace.getRows().getSequence());

@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.router.dispatch.UpgradeErrors;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.ErrorCode;
@@ -12,6 +11,7 @@ import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.dispatch.UpgradeErrors;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends consecutive commands of one connection that wait on the same slot in one round trip. */
 final class CommandBatcher {
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
-    private static final Set<ErrorCode> UNBATCH_CODES =
-            EnumSet.of(ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED, ErrorCode.UPGRADE_UNFINISHED);
+    private static final Set<ErrorCode> UNBATCH_CODES = EnumSet.of(
+            ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED, ErrorCode.UPGRADE_UNFINISHED);
 
     private static final int MAX_BATCHED_STEP_COUNT = 64;
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;

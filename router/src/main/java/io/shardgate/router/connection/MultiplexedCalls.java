@@ -418,8 +418,7 @@ final class MultiplexedCalls {
             } else if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                boolean dropsEntries = supportsTransactions
-                        && result.dropsOtherEntries(tokenSequence);
+                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence);
                 announceParticipants(callId, result.participants());
                 announceShard(result.shardId());
                 writeReply(

@@ -26,11 +26,13 @@ final class SessionReplies {
         SessionToken newToken = token;
         for (CallResult result : results) {
             if (result.sequence() != NO_SEQUENCE) {
-                newToken = newToken.raiseEntry(result.shardId(), result.computeTokenEntry(getUnfoldedEntry(token, result)));
+                newToken = newToken.raiseEntry(
+                        result.shardId(), result.computeTokenEntry(getUnfoldedEntry(token, result)));
             }
         }
         for (CallResult result : results) {
-            if (result.sequence() != NO_SEQUENCE && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
+            if (result.sequence() != NO_SEQUENCE
+                    && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
                 newToken = newToken.foldOtherEntries(result.shardId());
             }
             for (CallResult.Participant participant : result.participants()) {
@@ -51,8 +53,8 @@ final class SessionReplies {
         }
         long entry = getUnfoldedEntry(session.token(), result);
         boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
-        boolean dropsEntries =
-                result.dropsOtherEntries(session.token().getInheritedSequence(result.shardId())) && session.token().hasOtherUnfoldedEntry(result.shardId());
+        boolean dropsEntries = result.dropsOtherEntries(session.token().getInheritedSequence(result.shardId()))
+                && session.token().hasOtherUnfoldedEntry(result.shardId());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }

@@ -1,8 +1,8 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.protocol.FoldedSequences;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.ShardIds;

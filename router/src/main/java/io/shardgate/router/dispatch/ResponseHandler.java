@@ -99,7 +99,11 @@ public final class ResponseHandler {
             dispatcher.completeRequest(
                     request,
                     new CallResult(
-                            status, isParseError ? UpgradeErrors.ERROR : reply.reply(), reply.sequence(), reply.transactionSequence(), request.entryShardId),
+                            status,
+                            isParseError ? UpgradeErrors.ERROR : reply.reply(),
+                            reply.sequence(),
+                            reply.transactionSequence(),
+                            request.entryShardId),
                     nowNanos);
         } else {
             request.isOutcomeUnknown |= request.hasEffect;

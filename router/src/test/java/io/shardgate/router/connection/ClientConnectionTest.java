@@ -1,12 +1,12 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.core.message.DataMessage.RefusalReason;
 import static io.shardgate.core.message.DataMessage.RefusalReason.BAD_TOKEN;
 import static io.shardgate.router.RouterFixture.CLUSTER_ID;
 import static io.shardgate.router.RouterFixture.COORDINATORS;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.protocol.SessionToken;
@@ -173,10 +173,14 @@ class ClientConnectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-        "DBSIZE | ERR unknown command 'SHARDCOUNT', with args beginning with: ",
-        "SET b 1 EX 5 | ERR syntax error: keys do not expire, so SET has no option EX",
-        "TXN 2 TTL b | ERR TXN step 0: 'TTL' is not a data command or a guard"})
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "DBSIZE | ERR unknown command 'SHARDCOUNT', with args beginning with: ",
+                "SET b 1 EX 5 | ERR syntax error: keys do not expire, so SET has no option EX",
+                "TXN 2 TTL b | ERR TXN step 0: 'TTL' is not a data command or a guard"
+            })
     void parseErrorOfANodeNamesTheUpgrade(String command, String parseError) {
         client.sendCommands(command);
         fixture.takeRequests().forEach(request -> fixture.sendReply(request, "-" + parseError + "\r\n", 1));

@@ -190,7 +190,9 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     private void checkWrite(
             StorageHost host, ShardHistory history, String requestId, DataRequest request, DataReply reply) {
         Long firstSequence = usesRequestId(request, reply)
-                ? getHistory(ShardIds.getRootId(request.shardId())).sequencesByRequestId.putIfAbsent(requestId, reply.sequence())
+                ? getHistory(ShardIds.getRootId(request.shardId()))
+                        .sequencesByRequestId
+                        .putIfAbsent(requestId, reply.sequence())
                 : null;
         if (firstSequence != null && firstSequence != reply.sequence()) {
             throw createViolation("AtMostOnceWrite", host + " had sequence=" + firstSequence + " and", request, reply);

@@ -1,11 +1,10 @@
 package io.shardgate.simulator.recovery;
 
-import java.util.HashMap;
-import io.shardgate.protocol.ShardIds;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -15,11 +14,10 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import io.shardgate.simulator.workload.Player;
 import io.shardgate.simulator.workload.Players;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
