@@ -33,7 +33,7 @@ record FollowedSource(ServerSource source, ChangeTracker tracker, KeySink sink) 
                 listener.acceptChange(change, lineNumber);
             }
 
-            /** Copying the changes during the scan bounds their memory. */
+            // Copying the changes during the scan bounds their memory.
             @Override
             public void acceptPosition(Position position) throws IOException {
                 int _ = copyChangedKeys(listener);
