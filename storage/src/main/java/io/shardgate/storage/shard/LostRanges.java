@@ -18,7 +18,9 @@ public final class LostRanges implements LostHistory {
 
     /** {@code ranges} may combine several lists, in any order. */
     public LostRanges(List<SequenceRange> ranges) {
-        this.ranges = ranges.stream().sorted(Comparator.comparingLong(SequenceRange::last)).toList();
+        this.ranges = ranges.stream()
+                .sorted(Comparator.comparingLong(SequenceRange::last))
+                .toList();
         this.rangesWithRefusedWrites = ranges.stream()
                 .filter(range -> range.firstRefused() < range.first())
                 .toList();
