@@ -10,6 +10,7 @@ failed at commit 79e956b2. The run took 9 minutes on 10 threads, so there was no
 | 4112760, 4116480 | A `SplitRequest` read the size of a store that a snapshot had closed. | The request is answered as not ready while stores change. |
 | 4109404 | With a tiny cache, writes that waited for a trade's key lock took their tag's lock again and again. The `TXNQUERY` that would have released the key looked up its request ID without that lock, found it taken, and discarded its result, without end. | A write whose result was discarded takes the lock for its next execution. |
 | 4110132, 4113630 | A read that followed a split kept the floor of the parent, which a scan of the other child had raised. The read was fresh, so its answer was right. | The floor is dropped with the shard. |
+| 4207743 (later range) | The only surviving disk was an old one, from the middle of a move, and the shard had been split since. The copy of a child was the ancestor's store without the writes that its log still had. | The holder first commits that log. |
 
-Wrong guesses: seed 4109404 looked like a leaked lock, because no write of the tag was answered for a minute. A log of the phases of each write showed
+Wrong guesses: the first fix for 4102953 let a clone be fetched only as its parent, so a recovery waited without end for it as its sibling (4206663). Seed 4109404 looked like a leaked lock, because no write of the tag was answered for a minute. A log of the phases of each write showed
 5 million transitions instead. The first test of the discarded `Split` passed without the fix, because the coordinator replaced the stalled primary.

@@ -13,6 +13,7 @@ import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.log.ControlEntry;
@@ -116,6 +117,43 @@ class SplitRecoveryTest extends SplitFixture {
         survivor.cutPower();
         survivor.getImage().deleteStore(new StoreId(0, 0));
         recoverFrom(survivor, () -> {});
+
+        assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("2");
+    }
+
+    @Test
+    void cloneThatIsAheadOfTheSavedStateReplacesItsLostSibling() {
+        String token = incrementKey("NEW", UPPER_KEY);
+        Fault lag = splitWithoutSurvivor(() -> {});
+
+        survivor.cutPower();
+        List.of(0, UPPER_ID).forEach(shardId -> survivor.getImage().deleteStore(new StoreId(shardId, 0)));
+        recoverFrom(survivor, lag);
+
+        assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("1");
+    }
+
+    @Test
+    void childContinuesFromAStoreThatTheLogCompletesBeforeItsHandoff() {
+        incrementKey("NEW", UPPER_KEY);
+        scenario.runForMillis(2_000);
+        DiskImage oldImage = survivor.getImage().createCopy();
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.startMove(0, 1);
+        scenario.runUntilSent(hasType(ControlEntry.MoveOutEnd.class));
+        long endIndex = scenario.getPrimary(0).getStatus().lastIndex();
+        scenario.runUntil(() -> survivor.getImage().getLastLogIndex() >= endIndex);
+        while (oldImage.getLastLogIndex() < survivor.getImage().getLastLogIndex()) {
+            oldImage.appendLogEntry(survivor.getImage().findLogEntry(oldImage.getLastLogIndex() + 1));
+        }
+        scenario.runForMillis(5_000);
+        scenario.completeMove(0, 0);
+        scenario.completeSplit(0);
+        waitUntilStoresAreDeleted(1);
+
+        survivor.replaceImage(oldImage);
+        loseOtherDisks(survivor, () -> {});
+        runRecovery(new AdminCommand.RecoverGroup(0));
 
         assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("2");
     }

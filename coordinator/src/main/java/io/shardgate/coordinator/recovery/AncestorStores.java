@@ -29,13 +29,19 @@ final class AncestorStores {
                 .findFirst()
                 .map(view -> new StoreView(
                         shardId, 0, Math.max(view.sequence(), store.sequence()), store.committedSequence(), true, 0))
-                .orElseGet(() -> new StoreView(
-                        shardId,
-                        StoreView.RELATED_STORE_MOVE_ID,
-                        store.committedSequence(),
-                        store.committedSequence(),
-                        false,
-                        0));
+                .orElseGet(() -> describeFetchedCopy(holder, shardId, store));
+    }
+
+    /** A store that has moved away first takes the writes that a certain log has for it. */
+    private static StoreView describeFetchedCopy(Answer holder, int shardId, StoreView store) {
+        boolean isContinued = store.lastUseIndex() > 0 && holder.holdings().isKeptLogCertain();
+        return new StoreView(
+                shardId,
+                StoreView.RELATED_STORE_MOVE_ID,
+                isContinued ? store.sequence() : store.committedSequence(),
+                store.committedSequence(),
+                false,
+                isContinued ? store.lastUseIndex() : 0);
     }
 
     private static boolean isContinuedBy(StoreView store, ShardView view) {

@@ -2,6 +2,7 @@ package io.shardgate.storage.repair;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
@@ -107,21 +108,18 @@ final class StoreExports {
             return replica;
         }
         int parentId = ShardIds.getParentId(request.shardId());
+        // This member has reported such a copy at that sequence, so no child had a write of its own by then.
+        long reportedSequence = request.storeMoveId() == StoreView.RELATED_STORE_MOVE_ID ? request.minSequence() : 0;
         return data.replicas().listReplicas().stream()
                 .filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)
                         || (data.state()
                                         .getChildStores()
                                         .isCopyOfParent(
-                                                other, isParentRequested(request, other) ? request.minSequence() : 0)
+                                                other, reportedSequence)
                                 && ShardIds.containsShard(
                                         ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
                 .max(Comparator.comparingLong(ShardReplica::getCommittedSequence))
                 .orElse(null);
-    }
-
-    /** The coordinator then asks for a sequence that this member has reported for the parent. */
-    private static boolean isParentRequested(StoreRequest request, ShardReplica clone) {
-        return ShardIds.getParentId(clone.getStoreId().shardId()) == request.shardId();
     }
 
     /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
