@@ -2,8 +2,8 @@ package io.shardgate.storage.repair;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
-import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
@@ -112,10 +112,7 @@ final class StoreExports {
         long reportedSequence = request.storeMoveId() == StoreView.RELATED_STORE_MOVE_ID ? request.minSequence() : 0;
         return data.replicas().listReplicas().stream()
                 .filter(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)
-                        || (data.state()
-                                        .getChildStores()
-                                        .isCopyOfParent(
-                                                other, reportedSequence)
+                        || (data.state().getChildStores().isCopyOfParent(other, reportedSequence)
                                 && ShardIds.containsShard(
                                         ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
                 .max(Comparator.comparingLong(ShardReplica::getCommittedSequence))
