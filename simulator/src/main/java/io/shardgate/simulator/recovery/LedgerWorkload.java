@@ -4,6 +4,7 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -13,11 +14,10 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import io.shardgate.simulator.workload.Player;
 import io.shardgate.simulator.workload.Players;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -85,7 +85,7 @@ final class LedgerWorkload {
     private final SeededRandom random;
     private final Players players;
     private final List<Write> acknowledgedWrites = new ArrayList<>();
-    private final Set<List<Long>> usedVersions = new HashSet<>();
+    private final Map<Long, List<Integer>> shardIdsByVersion = new HashMap<>();
     private final List<Runnable> openTransactions = new ArrayList<>();
     private int writeCount;
     private int runningCount;
@@ -253,10 +253,14 @@ final class LedgerWorkload {
         if (!reply.isError()) {
             write.token = reply.getElement(0).getText();
             write.version = getVersion(reply);
+            // Only shards without a common slot, such as siblings, may use the same version.
+            int shardId = players.findSmallestShardId(write.player);
+            List<Integer> shardIds = shardIdsByVersion.computeIfAbsent(write.version, _ -> new ArrayList<>());
             checkInvariant(
-                    usedVersions.add(List.of((long) players.findSmallestShardId(write.player), write.version)),
+                    shardIds.stream().noneMatch(otherId -> ShardIds.haveCommonSlots(otherId, shardId)),
                     "UniqueKeyVersion",
                     write);
+            shardIds.add(shardId);
             acknowledgedWrites.add(write);
         }
     }
