@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -74,13 +73,8 @@ public final class LearnedCoordinators {
 
     /** For the command line, and for a router without a data directory. The file exists only while an address is outdated. */
     public static LearnedCoordinators locateInUserCache(String clientName, List<String> configuredAddresses) {
-        Map<String, String> variables = System.getenv();
-        String homeDirectory = variables.getOrDefault("HOME", System.getProperty("user.home"));
         String owner = formatOwner(clientName, configuredAddresses);
-        Path file = Path.of(
-                variables.getOrDefault("XDG_CACHE_HOME", homeDirectory + "/.cache"),
-                "shardgate",
-                FILE_NAME + "-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
+        Path file = UserCache.getDirectory().resolve(FILE_NAME + "-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
         return new LearnedCoordinators(file, configuredAddresses, owner, true);
     }
 
