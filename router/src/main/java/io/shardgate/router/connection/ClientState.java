@@ -8,45 +8,61 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
-import java.security.MessageDigest;
+import io.shardgate.router.diagnosis.ClientInfo;
+import io.shardgate.router.dispatch.ClientUsers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's authentication, protocol version and name, and the commands that change them. */
 final class ClientState {
-    private static final byte[] DEFAULT_USER = "default".getBytes(UTF_8);
+    private static final byte[] DEFAULT_USER = ClientUsers.DEFAULT_NAME.getBytes(UTF_8);
     private static final int MAX_NAME_BYTES = 1_024;
 
-    private final byte @Nullable [] password;
-    private final long clientId;
+    private final @Nullable ClientUsers users;
+    private final ClientInfo info;
     private final int hostHash;
-    private boolean isAuthenticated;
-    private boolean isResp3;
+    private ClientUsers.@Nullable User user;
     private byte @Nullable [] name;
     private int nameHash;
 
-    ClientState(@Nullable String password, long clientId, int hostHash) {
+    ClientState(@Nullable ClientUsers users, ClientInfo info, int hostHash) {
         this.hostHash = hostHash;
-        this.password = password == null ? null : password.getBytes(UTF_8);
-        this.clientId = clientId;
-        isAuthenticated = password == null;
+        this.users = users;
+        this.info = info;
+        setUser(null);
+    }
+
+    ClientInfo getInfo() {
+        return info;
     }
 
     boolean isAuthenticated() {
-        return isAuthenticated;
+        return users == null || user != null;
+    }
+
+    boolean isUserRemoved() {
+        return user != null && user.isRemoved();
+    }
+
+    /** Throws {@code NOPERM} for a write of a read-only user. A transaction is a write if any of its steps is. */
+    void checkAccess(boolean isWrite) {
+        if (isWrite && user != null && !user.mayWrite()) {
+            throw new CommandException("NOPERM User " + user.getName() + " is read-only");
+        }
     }
 
     boolean isResp3() {
-        return isResp3;
+        return info.isResp3();
     }
 
     void switchToResp3() {
-        isResp3 = true;
+        info.setResp3(true);
     }
 
     void setName(byte @Nullable [] newName) {
         name = newName;
         nameHash = Arrays.hashCode(newName);
+        info.setName(newName == null ? "" : new String(newName, ISO_8859_1));
     }
 
     /** The connections of one host with one name, or without a name, count as one client in every queue. */
@@ -56,8 +72,8 @@ final class ClientState {
 
     byte[] executeReset() {
         setName(null);
-        isResp3 = false;
-        isAuthenticated = password == null;
+        info.setResp3(false);
+        setUser(null);
         return new RespWriter().writeSimpleString("RESET").toByteArray();
     }
 
@@ -65,7 +81,7 @@ final class ClientState {
         if (arguments.length > 3) {
             throw new CommandException(Arguments.SYNTAX_ERROR);
         }
-        if (arguments.length == 2 && password == null) {
+        if (arguments.length == 2 && users == null) {
             throw new CommandException("ERR AUTH <password> called without any password configured for the default"
                     + " user. Are you sure your configuration is correct?");
         }
@@ -74,7 +90,7 @@ final class ClientState {
     }
 
     byte[] executeHello(byte[][] arguments) {
-        long version = isResp3 ? 3 : 2;
+        long version = isResp3() ? 3 : 2;
         if (arguments.length > 1) {
             version = Arguments.parseInteger(arguments[1], "ERR Protocol version is not an integer or out of range");
         }
@@ -94,24 +110,24 @@ final class ClientState {
                         "ERR Syntax error in HELLO option " + Arguments.quoteArgument(arguments[index]));
             }
         }
-        if (!isAuthenticated) {
+        if (!isAuthenticated()) {
             throw new CommandException("NOAUTH HELLO must be called with the client already authenticated, otherwise"
                     + " the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and"
                     + " select the RESP protocol version at the same time");
         }
         setName(newName);
-        isResp3 = version == 3;
+        info.setResp3(version == 3);
         RespWriter reply = new RespWriter().writeMapHeader(7);
         reply.writeBulkString("server").writeBulkString("redis");
         reply.writeBulkString("version").writeBulkString(ServerDescription.REDIS_VERSION);
         reply.writeBulkString("proto").writeInteger(version);
-        reply.writeBulkString("id").writeInteger(clientId);
+        reply.writeBulkString("id").writeInteger(info.getId());
         reply.writeBulkString("mode").writeBulkString("standalone");
         reply.writeBulkString("role").writeBulkString("master");
         return reply.writeBulkString("modules").writeArrayHeader(0).toByteArray();
     }
 
-    byte[] executeClient(byte[][] arguments) {
+    byte[] executeClient(byte[][] arguments, long nowNanos) {
         byte[] subcommand = arguments[1];
         if (Arguments.isKeyword(subcommand, "SETNAME") && arguments.length == 3) {
             setName(parseName(arguments[2]));
@@ -124,23 +140,33 @@ final class ClientState {
             return new RespWriter().writeBulkString(name).toByteArray();
         }
         if (Arguments.isKeyword(subcommand, "ID") && arguments.length == 2) {
-            return new RespWriter().writeInteger(clientId).toByteArray();
+            return new RespWriter().writeInteger(info.getId()).toByteArray();
         }
         if (Arguments.isKeyword(subcommand, "INFO") && arguments.length == 2) {
-            String text = "id=" + clientId + " name=" + (name == null ? "" : new String(name, ISO_8859_1))
-                    + " db=0 user=default resp=" + (isResp3 ? 3 : 2) + "\n";
-            return new RespWriter().writeBulkString(text).toByteArray();
+            return new RespWriter().writeBulkString(info.formatLine(nowNanos)).toByteArray();
         }
-        throw ServerDescription.createSubcommandError(arguments, "CLIENT", "SETNAME, GETNAME, SETINFO, ID and INFO");
+        throw ServerDescription.createSubcommandError(
+                arguments, "CLIENT", "SETNAME, GETNAME, SETINFO, ID, INFO, LIST and KILL");
     }
 
-    private void authenticateUser(byte[] user, byte[] offeredPassword) {
-        // The time of isEqual depends only on the length of its first argument, which the client already knows.
-        boolean isPasswordValid = password == null || MessageDigest.isEqual(offeredPassword, password);
-        if (!isPasswordValid || !Arrays.equals(user, DEFAULT_USER)) {
+    byte[] executeAcl(byte[][] arguments) {
+        if (!Arguments.isKeyword(arguments[1], "WHOAMI") || arguments.length != 2) {
+            throw ServerDescription.createSubcommandError(arguments, "ACL", "WHOAMI");
+        }
+        return new RespWriter().writeBulkString(info.getUserName()).toByteArray();
+    }
+
+    private void setUser(ClientUsers.@Nullable User newUser) {
+        user = newUser;
+        info.setUserName(newUser == null ? ClientUsers.DEFAULT_NAME : newUser.getName());
+    }
+
+    private void authenticateUser(byte[] userName, byte[] password) {
+        ClientUsers.User authenticated = users == null ? null : users.authenticateUser(userName, password);
+        if (users == null ? !Arrays.equals(userName, DEFAULT_USER) : authenticated == null) {
             throw new CommandException("WRONGPASS invalid username-password pair or user is disabled.");
         }
-        isAuthenticated = true;
+        setUser(authenticated);
     }
 
     static byte @Nullable [] parseName(byte[] text) {

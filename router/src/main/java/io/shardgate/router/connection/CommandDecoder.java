@@ -43,6 +43,7 @@ final class CommandDecoder {
     private final Runnable quitListener;
     private final DataCommands dataCommands;
     private final TransactionCommands transaction;
+    private final DiagnosisCommands diagnosis;
     private @Nullable MultiplexedCalls multiplexedCalls;
     private @Nullable Deferral deferral;
     private boolean isAwaitingCredit;
@@ -63,7 +64,8 @@ final class CommandDecoder {
         this.progressListener = progressListener;
         this.quitListener = quitListener;
         dataCommands = new DataCommands(router, pipeline, account, state);
-        transaction = new TransactionCommands(router, pipeline, dataCommands);
+        transaction = new TransactionCommands(router, pipeline, dataCommands, state);
+        diagnosis = new DiagnosisCommands(router, channel, state);
     }
 
     TransactionCommands getTransaction() {
@@ -192,6 +194,11 @@ final class CommandDecoder {
     }
 
     private void dispatchCommand(byte[][] arguments, CommandParser parser) {
+        isAwaitingCredit = false;
+        if (state.isUserRemoved()) {
+            quitListener.run();
+            return;
+        }
         RouterCommand command = RouterCommand.findCommand(arguments[0]);
         if (!state.isAuthenticated()
                 && command != RouterCommand.AUTH
@@ -237,6 +244,7 @@ final class CommandDecoder {
             case SELECT -> addOrQueueReply(LocalCommands.executeSelect(arguments));
             case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
             case COMMAND -> describeCommands(arguments);
+            case ACL -> addOrQueueReply(state.executeAcl(arguments));
             case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));
             case TOKENMERGE -> addOrQueueReply(dataCommands.mergeTokens(arguments));
             default -> dispatchOutsideTransaction(command, arguments, parser);
@@ -257,10 +265,33 @@ final class CommandDecoder {
             }
             case HELLO -> addReply(state.executeHello(arguments));
             case AUTH -> addReply(state.executeAuth(arguments));
-            case CLIENT -> addReply(state.executeClient(arguments));
+            case CLIENT -> dispatchClientCommand(arguments);
+            case SLOWLOG -> addLargeReply(diagnosis.executeSlowLog(arguments));
+            case HOTTAGS -> addLargeReply(diagnosis.executeHotTags(arguments));
             case MULTIPLEX -> addReply(executeMultiplex(arguments));
-            case FAULT -> addReply(LocalCommands.executeFault(arguments, router, channel));
+            case FAULT -> {
+                state.checkAccess(true);
+                addReply(LocalCommands.executeFault(arguments, router, channel));
+            }
             default -> throw new IllegalStateException("command=" + command + " has no handler");
+        }
+    }
+
+    private void dispatchClientCommand(byte[][] arguments) {
+        if (Arguments.isKeyword(arguments[1], "LIST")) {
+            addLargeReply(diagnosis.executeClientList(arguments));
+        } else if (Arguments.isKeyword(arguments[1], "KILL")) {
+            addReply(diagnosis.executeClientKill(arguments));
+        } else {
+            addReply(state.executeClient(arguments, router.getEnvironment().getNanoTime()));
+        }
+    }
+
+    /** Without credit for {@code reply}, its command runs again later. */
+    private void addLargeReply(byte[] reply) {
+        isAwaitingCredit = !pipeline.getCredit().ensureLocalReplyCredit(reply.length);
+        if (!isAwaitingCredit) {
+            addReply(reply);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -7,12 +8,14 @@ import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
 import io.shardgate.router.dispatch.StallObserver.Decision;
@@ -64,6 +67,7 @@ public final class RequestDispatcher {
     final DuplicateCalls duplicateCalls;
     private final ShardOutages outages;
     private final RequestMonitor monitor;
+    private final RequestRecorder recorder;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();
 
     /** The ordered requests that wait for credit, or for room in {@link #requests}, oldest first. */
@@ -74,7 +78,11 @@ public final class RequestDispatcher {
     private int requestsSinceSparseRequest = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     public RequestDispatcher(
-            Environment environment, RouterSettings settings, RoutingTable routes, ReachabilityReporter reachability) {
+            Environment environment,
+            RouterSettings settings,
+            RoutingTable routes,
+            ReachabilityReporter reachability,
+            Diagnostics diagnostics) {
         this.environment = environment;
         this.settings = settings;
         this.routes = routes;
@@ -88,6 +96,7 @@ public final class RequestDispatcher {
         duplicateCalls = new DuplicateCalls(environment.getMetrics());
         outages = new ShardOutages(environment, settings, routes, this);
         monitor = new RequestMonitor(environment, routes, this);
+        recorder = new RequestRecorder(environment, routes, diagnostics);
     }
 
     public RequestMonitor getMonitor() {
@@ -118,7 +127,9 @@ public final class RequestDispatcher {
     }
 
     private void startRequest(RoutedRequest request, long nowNanos) {
-        if (!tryAddRequest(request, nowNanos)) {
+        if (exceedsQueueDelay(request, nowNanos)) {
+            deliverResult(request, RequestErrors.GROUP_OVERLOADED, nowNanos);
+        } else if (!tryAddRequest(request, nowNanos)) {
             if (request.isOrdered) {
                 awaitAdmission(request);
             } else {
@@ -126,6 +137,13 @@ public final class RequestDispatcher {
             }
         }
         monitor.scheduleTimeoutCheck();
+    }
+
+    private boolean exceedsQueueDelay(RoutedRequest request, long nowNanos) {
+        Group group = request.hasShortTimeout() ? routes.findGroup(routes.getShard(request.shardId).groupId) : null;
+        return group != null
+                && group.getDelayLimit(request.isWrite, requests.isSparseFlow(request.flowId))
+                        .isExceeded(request.computeAllowedDelayNanos(nowNanos), nowNanos);
     }
 
     boolean hasRequests() {
@@ -215,6 +233,10 @@ public final class RequestDispatcher {
             }
             group.requestCount++;
             group.readCount += isWrite ? 0 : 1;
+            if (request.hasShortTimeout()) {
+                request.delayLimit = group.getDelayLimit(isWrite, request.isInSparseFlow);
+                request.delayLimit.addPendingCount(1);
+            }
         }
         if (request.expectedReplyBytes >= AdmissionLimits.BULK_BYTES) {
             deferredRequests.bulkReads.addRead(request, nowNanos);
@@ -425,11 +447,15 @@ public final class RequestDispatcher {
                 request.shardId,
                 request.generation,
                 request.term,
-                shardRequest.tokenSequence(),
-                shardRequest.isFresh() || (request.isFreshRead && request.shardId != shardRequest.shardId()),
+                FoldedSequences.encodeForNode(shardRequest.tokenSequence()),
+                shardRequest.isFresh()
+                        || (request.isFreshRead
+                                && (request.shardId != shardRequest.shardId()
+                                        || FoldedSequences.isFolded(shardRequest.tokenSequence()))),
                 request.requestId,
                 shardRequest.command().arguments(),
-                shardRequest.floorSequence(),
+                // The floor of a split shard may be a sequence of another child. The fresh read covers it.
+                request.shardId == shardRequest.shardId() ? shardRequest.floorSequence() : NO_SEQUENCE,
                 request.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
                 request.needsStallCheck(),
                 request.flowId,
@@ -511,6 +537,9 @@ public final class RequestDispatcher {
             request.admittingGroup.requestCount--;
             request.admittingGroup.readCount -= request.isWrite ? 0 : 1;
         }
+        if (request.delayLimit != null) {
+            request.delayLimit.addPendingCount(-1);
+        }
     }
 
     private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {
@@ -518,6 +547,7 @@ public final class RequestDispatcher {
         if (request.shardRequest.origin() != null && !isVote) {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
+        recorder.recordResult(request, result, nowNanos);
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);
         for (int index = 0; index < duplicates.size(); index++) {
