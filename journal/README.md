@@ -78,6 +78,8 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 
 - [Online splits: implementation decisions](split-implementation.md)
 - [Balancer](balancer.md)
+- [Growth by load](growth-by-load.md)
+- [The coordinator at 1,200 nodes](coordinator-load.md)
 - [Scaling to the fleet](fleet.md)
 - [Fleet simulation](fleet-simulation.md)
 - [The cost of a group's history](cost-of-history.md)

@@ -1,0 +1,39 @@
+# Growth by load
+
+The question was whether the balancer alone takes a cluster from one shard to many groups. Splits by load had no test, and had not run on real processes.
+The policy needed no change. All runs were on a 32-core VM that other work kept at a load average of 50 to 75, and are single runs.
+
+## One group to sixteen
+
+`tools/fleet/growth.py` adds groups as fast as they start, under 4,000 operations/s of 50,000 players (Zipf 0.6). It killed four primaries and the elected
+coordinator, and paused two primaries.
+
+| After | Groups | Shards | Moves | Busiest group over the mean |
+|---|---|---|---|---|
+| 24 s | 5 | 8 | 4 | 1.23 |
+| 66 s | 12 | 21 | 19 | 1.20 |
+| 91 s | 16 | 28 | 27 | 1.09 |
+| 189 s | 16 | 28 | 27 | 1.11, as the mean of the last 40 s |
+
+Its 881,264 operations had no error and no violation, and every move completed. The write p99 was 20 ms, and the slowest write took 837 ms.
+
+The script's former end condition took the first sample below 1.15, which noise can meet. It now waits for 40 s without a move or split.
+
+The balancer starts at 1.2 and stops at 1.1, so 1.15 is not guaranteed. A throwaway simulation added groups every 3, 6, 12 or 25 s up to 6, 7, 11 or 16, at 1,500
+reads/s. Its 16 runs ended between 1.03 and 1.14, with 1.6 to 3.3 shards for each group, and none moved a shard in its last 50 s. The thresholds therefore stay.
+
+## A shard above its group's capacity
+
+Three groups had one core each, and all load went to a pool of one shard: `bench --pool hot --players 20000 --zipf 0.6 --write-share 0.8`.
+
+| Load | One group | After `balancer on` |
+|---|---|---|
+| Closed loop of 64 | 5,800 to 7,200 operations/s | 5 shards on three groups after 66 s, and 8,600 to 10,700 operations/s. No error. |
+| 9,000 operations/s | 6,600 to 7,900 operations/s, and timeouts | Split after about 12 s and moved after 21 s. The errors, 139,340 in all, ended after 70 s. Then 9 shards served the full rate, with the busiest group at 1.15. |
+
+Both histories verified. `LoadSplitTest` has the same case in the simulator, and the single hot key, at which the splits stop after three.
+
+**A split makes an overload worse before it helps.** On the saturated core, goodput fell to 400 to 1,700 operations/s for 13 s. With one group on four
+saturated cores it fell from about 20,000 to 2,200 to 5,000 for 3 s. The first guess was the trim's range deletions, but the dip precedes the switch. In those seconds,
+the primary's optimizing compiler took 22 to 45% of a core, the children's cache preloading 25 to 35%, and the flush 14%, while its event loop fell from 40 to 20%.
+Not tried: pacing the preloading by the event loop's utilization. It would delay the relief.
