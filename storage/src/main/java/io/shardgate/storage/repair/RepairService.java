@@ -250,7 +250,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
             StoreId storeId = shard.getStoreId();
             ShardRepair repair = repairs.get(storeId);
             boolean wasCopying = repair != null && copyingRepairs.contains(repair);
-            if (wasCopying || data.replicas().findReplica(storeId) != null || slots.hasFreeSlot()) {
+            if (wasCopying || data.replicas().findUsableReplica(storeId) != null || slots.hasFreeSlot()) {
                 repair = repairs.computeIfAbsent(
                         storeId,
                         _ -> new ShardRepair(

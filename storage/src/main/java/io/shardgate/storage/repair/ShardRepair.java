@@ -88,7 +88,7 @@ final class ShardRepair {
     }
 
     boolean needsCopy() {
-        return data.replicas().findReplica(target.storeId()) == null
+        return data.replicas().findUsableReplica(target.storeId()) == null
                 && !data.replicas().isBusy(target.storeId());
     }
 
@@ -98,7 +98,7 @@ final class ShardRepair {
     }
 
     void advanceRepair(long bytesPerSecond) {
-        ShardReplica replica = data.replicas().findReplica(target.storeId());
+        ShardReplica replica = data.replicas().findUsableReplica(target.storeId());
         if (replica != null) {
             fetcher.cancelFetch();
             replayLog(new StoreReplay(shard, replica));
@@ -139,6 +139,7 @@ final class ShardRepair {
         // The replay reports a store that needed discarded entries as damaged.
         nextIndex = Math.max(nextIndex, data.log().getFirstIndex());
         while (nextIndex <= commitIndex
+                && !replay.replica().isOutdatedClone()
                 && byteCount < MAX_STEP_BYTES
                 && !data.replicas().isTailAbove(REPLAY_TAIL_FRACTION)) {
             LogEntry entry = cursor.findEntry(nextIndex, commitIndex);

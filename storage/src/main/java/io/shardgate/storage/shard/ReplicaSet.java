@@ -100,6 +100,12 @@ public final class ReplicaSet {
         return replicas.get(storeId);
     }
 
+    /** Like {@link #findReplica}, but ignores an {@linkplain ShardReplica#isOutdatedClone outdated clone}. */
+    public @Nullable ShardReplica findUsableReplica(StoreId storeId) {
+        ShardReplica replica = replicas.get(storeId);
+        return replica == null || replica.isOutdatedClone() ? null : replica;
+    }
+
     /** Like {@link #findReplica}, but also finds an intact replica that was removed and is still in use. */
     public @Nullable ShardReplica findOpenReplica(StoreId storeId) {
         return closingReplicas.stream()

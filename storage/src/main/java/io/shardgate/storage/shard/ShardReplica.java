@@ -46,6 +46,7 @@ public final class ShardReplica {
     /** The number of views that were opened for writes at {@link #appendedSequence}. */
     private int appendedViewCount;
 
+    private boolean isOutdatedClone;
     private boolean isRetired;
     private boolean isClosed;
     private LostHistory lostHistory = LostHistory.NONE;
@@ -95,6 +96,15 @@ public final class ShardReplica {
 
     public boolean isDamaged() {
         return handle.getDamage() != null;
+    }
+
+    /** Returns whether the store is an intact clone that the log does not continue. It stays until a copy replaces it. */
+    public boolean isOutdatedClone() {
+        return isOutdatedClone;
+    }
+
+    public void markOutdatedClone() {
+        isOutdatedClone = true;
     }
 
     /** Returns the first log index that a restart would need in order to rebuild this replica. */

@@ -53,11 +53,14 @@ public final class ChildStores {
     }
 
     /**
-     * Returns whether {@code replica} is a clone whose split has not taken effect, so that it has only its parent's writes.
+     * Returns whether {@code replica} is a clone that is outdated, or whose split has not taken effect, so that it has only its parent's writes.
      *
      * @param loggedSequence a sequence that the log gives the parent. After a restart, a clone can be ahead of the committed state
      */
     public boolean isCopyOfParent(ShardReplica replica, long loggedSequence) {
+        if (replica.isOutdatedClone()) {
+            return true;
+        }
         ShardState parent = replica.getStoreId().isClone()
                 ? state.findShard(ShardIds.getParentId(replica.getStoreId().shardId()))
                 : null;

@@ -507,7 +507,7 @@ public final class GroupState {
 
     private ShardReplica selectReplica(ShardState shard) {
         ShardReplica current = shard.replica;
-        ShardReplica found = replicas.findReplica(shard.getStoreId());
+        ShardReplica found = replicas.findUsableReplica(shard.getStoreId());
         if (current == null || !current.isDamaged() || !current.getStoreId().equals(shard.getStoreId())) {
             return found != null ? found : replicas.createMissingReplica(shard.getStoreId());
         }

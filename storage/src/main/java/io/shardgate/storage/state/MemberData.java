@@ -77,6 +77,7 @@ public record MemberData(
         for (ShardState shard : state.listShards()) {
             if (shard.getPhase().hasStore()) {
                 new StoreReplay(shard, shard.getReplica()).finishReplay(saved.index() + 1);
+                state.attachReplica(shard);
             }
         }
         member.getContinuity().checkRecoveredLog(log);

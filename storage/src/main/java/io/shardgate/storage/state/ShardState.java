@@ -168,6 +168,14 @@ public final class ShardState {
         return LostRanges.isSequenceSkipped(lostRanges, writeSequence);
     }
 
+    /** Returns whether {@code writeSequence} is in the history that this shard has inherited from its parent. */
+    boolean isSequenceInherited(long writeSequence) {
+        return !isSequenceSkipped(writeSequence)
+                && lostRanges.stream()
+                        .anyMatch(range -> writeSequence < range.first()
+                                && range.equals(SequenceRange.createSplitRange(range.first() - 1)));
+    }
+
     /** Returns whether a token with this entry may stand for a write that a forced recovery lost. */
     public boolean isSequenceLost(long tokenSequence) {
         return LostRanges.isSequenceLost(lostRanges, tokenSequence);
