@@ -96,6 +96,11 @@ public final class MetadataEnsemble {
         epochs.restoreVersion(versionsByCopy.getOrDefault(oldContents, MetadataEpochs.Version.NONE));
     }
 
+    /** Returns the epoch of the last election. */
+    public long getEpochId() {
+        return epochs.getVersion().epoch().id();
+    }
+
     public long getWrittenBytes() {
         return writtenBytes;
     }

@@ -32,8 +32,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Detects the one double fault after which a group may wait for an operator: one member's disk is missing, or has lost the last copy of an entry, and another member has
- * restarted before both others had stored its exclusion. A group that stops for any other reason fails the run.
+ * Detects the double faults after which a group may wait for an operator: one member's disk is missing, or has lost the last copy of an entry, and another member has
+ * restarted before both others had stored its exclusion; or one member is down, and the others cannot confirm a new metadata epoch. A group that stops for any other reason fails the run.
  */
 final class BlockedGroups implements NetworkObserver {
     private static final long CHECK_INTERVAL_NANOS = 15 * SECOND;
@@ -215,6 +215,35 @@ final class BlockedGroups implements NetworkObserver {
                 && !survivors.stream()
                         .allMatch(
                                 status -> status.lastTerm() == appointedTerm && status.excludedPosition() == position);
+    }
+
+    /**
+     * Returns whether the group of {@code stoppedHost} waits for it because a metadata epoch has begun. Two members must
+     * confirm the metadata if one serves and the other has joined and is not excluded, so such a pair never justifies a wait.
+     */
+    boolean isUnconfirmedWithout(StorageHost stoppedHost) {
+        GroupRecord group = readGroup(stoppedHost.getGroupId());
+        GroupRecord.Confirmation confirmation = group.confirmation();
+        List<Heartbeat> members = cluster.getGroupHosts(group.groupId()).stream()
+                .filter(host -> host.isRunning() && group.membership().hasMember(host.getNodeId()))
+                .map(StorageHost::getStatus)
+                .toList();
+        return !stoppedHost.isRunning()
+                && group.membership().hasMember(stoppedHost.getNodeId())
+                && confirmation != null
+                && confirmation.metadataEpoch() != cluster.getMetadata().getEpochId()
+                && members.stream()
+                        .filter(Heartbeat::isServing)
+                        .noneMatch(primary -> members.stream()
+                                .anyMatch(follower -> canConfirmGroup(primary, follower, group.membership())));
+    }
+
+    private static boolean canConfirmGroup(Heartbeat primary, Heartbeat follower, Membership membership) {
+        return !follower.equals(primary)
+                && follower.hasJoined()
+                && !follower.isBlank()
+                && follower.term() <= primary.term()
+                && primary.excludedPosition() != membership.findPosition(follower.nodeId());
     }
 
     private GroupRecord readGroup(int groupId) {
