@@ -1,5 +1,7 @@
 package io.shardgate.acceptance.operations;
 
+import static io.shardgate.acceptance.fixture.RunningCommand.findProgram;
+import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,6 +87,16 @@ class DiagnosisTest {
                 {"tag":"b","shard":0,"bytes":35017,"keyCount":2,"largestKey":"{b}:save","largestKeyBytes":20008}""");
         cluster.runCommand("large-keys", "--shard", 7).assertFailure("shard 7 does not exist");
         cluster.runCommand("hot-keys").assertFailure("NOAUTH");
+    }
+
+    @Test
+    void valkeyCliFindsTheBiggestKey() {
+        findProgram("valkey-cli");
+        try (Jedis jedis = connectGame(0)) {
+            jedis.hset("{wide}", Map.of("1", "", "2", "", "3", ""));
+        }
+        assertThat(runProgram("valkey-cli", "-u", "redis://oncall:reader-password@" + ClusterFixture.HOST + ":" + cluster.getRouterPort(0), "--bigkeys").assertSuccess().stdout())
+                .containsPattern("Biggest +hash found .*\\{wide}.* has 3 fields");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
@@ -35,6 +36,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "N", description = "Operations per second. Default: ${DEFAULT-VALUE}.")
     private int rate = Math.min(RATE_PER_CORE * Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_RATE);
 
+    @Option(names = "--base-port", paramLabel = "PORT", description = "The first port. Default: a free range.")
+    private @Nullable Integer requestedPort;
+
     @ParentCommand
     private CommandLineExecutor parent;
 
@@ -53,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
         System.out.printf(
                 "Starting 3 coordinators, %d groups of 3 storage nodes and %d routers in %s%n",
                 GROUP_COUNT, ROUTER_COUNT, directory);
-        int basePort = Ports.reserveRange(ClusterLayout.countPorts(GROUP_COUNT, ROUTER_COUNT));
+        int basePort = requestedPort != null ? requestedPort : Ports.reserveRange(ClusterLayout.countPorts(GROUP_COUNT, ROUTER_COUNT));
         LaunchConfiguration configuration = cluster.startCluster(new ClusterRequest(
                 GROUP_COUNT,
                 ROUTER_COUNT,

@@ -242,6 +242,8 @@ final class CommandDecoder {
             case TIME ->
                 addOrQueueReply(LocalCommands.encodeTime(router.getEnvironment().getWallClockMillis()));
             case SELECT -> addOrQueueReply(LocalCommands.executeSelect(arguments));
+            // valkey-cli --bigkeys continues only after this exact error of a standalone server.
+            case READONLY -> throw new CommandException("ERR This instance has cluster support disabled");
             case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
             case COMMAND -> describeCommands(arguments);
             case ACL -> addOrQueueReply(state.executeAcl(arguments));

@@ -23,6 +23,7 @@ enum RouterCommand {
     QUIT(-1),
     RESET(1),
     SELECT(2),
+    READONLY(1),
     CLIENT(-2),
     COMMAND(-1),
     INFO(-1),
