@@ -11,3 +11,8 @@ again before another primary had repeated them. The foreign rows then stayed unt
 **Fix.** The flag ends with the term, together with the uncommitted writes.
 
 **Test.** `SplitTest.primaryWhoseTrimWasDiscardedRepeatsItInItsNextTerm`.
+
+## The same symptom on a move's target
+
+Seed 4214148 of commit 12ccd9a3 kept such rows in the copy of an aborted move. The target had missed the abort, the source had split the shard, and all of its
+addresses had changed. The coordinator ignored reports of a split shard, so it never sent the target the new addresses. It now does (`ChangedMemberTest`).

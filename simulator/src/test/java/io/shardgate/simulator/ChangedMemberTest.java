@@ -1,5 +1,9 @@
 package io.shardgate.simulator;
 
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
+import io.shardgate.core.message.MoveMessage.AbortNotice;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +47,27 @@ class ChangedMemberTest {
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.checkRecovery();
         assertThat(scenario.fetchShard(0).groupId()).isEqualTo(1);
+    }
+
+    @Test
+    void targetDeletesItsCopyAfterTheSourceHasAbortedSplitAndChangedEveryAddress() {
+        scenario.submitDeposit();
+        List<Envelope> imports = scenario.recordMessages(hasType(ControlEntry.MoveInBegin.class));
+        Fault linkLoss = scenario.network.dropMessages(hasType(ImportStatus.class)
+                .or(hasType(AbortNotice.class))
+                .and(_ -> !imports.isEmpty()));
+        long moveId = scenario.startMove(0, 1);
+        scenario.awaitFirst(imports);
+        scenario.runMoveCommand(new AdminCommand.CancelMove(moveId));
+        scenario.awaitMove(moveId);
+        scenario.completeSplit(0);
+        List<StorageHost> sourceHosts = scenario.cluster.getGroupHosts(0);
+        sourceHosts.forEach(host -> host.changeAddress(scenario.network.allocateAddress()));
+        linkLoss.endFault();
+        sourceHosts.forEach(StorageHost::startProcess);
+
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(1).stream()
+                .allMatch(host -> host.getImage().listStores().stream().noneMatch(store -> store.shardId() == 0)));
     }
 
     @Test

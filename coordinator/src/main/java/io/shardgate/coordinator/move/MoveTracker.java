@@ -225,6 +225,10 @@ public final class MoveTracker {
         }
         shard = shard == null ? state.findShard(shardId) : shard;
         if (shard == null) {
+            if (report.isImporting() && state.isSplit(shardId)) {
+                // The source has split the shard after an abort, which this target has yet to learn.
+                relayRoute(group, state.getShard(shardId), report);
+            }
             return;
         }
         if (report.isServed() && report.route().equals(shard.getRoute())) {
