@@ -1,20 +1,20 @@
 package io.shardgate.simulator;
 
-import io.shardgate.storage.log.ControlEntry;
-import io.shardgate.core.admin.AdminCommand;
-import io.shardgate.core.message.MoveMessage.ImportStatus;
-import io.shardgate.core.message.MoveMessage.AbortNotice;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.storage.log.ControlEntry;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,9 +53,8 @@ class ChangedMemberTest {
     void targetDeletesItsCopyAfterTheSourceHasAbortedSplitAndChangedEveryAddress() {
         scenario.submitDeposit();
         List<Envelope> imports = scenario.recordMessages(hasType(ControlEntry.MoveInBegin.class));
-        Fault linkLoss = scenario.network.dropMessages(hasType(ImportStatus.class)
-                .or(hasType(AbortNotice.class))
-                .and(_ -> !imports.isEmpty()));
+        Fault linkLoss = scenario.network.dropMessages(
+                hasType(ImportStatus.class).or(hasType(AbortNotice.class)).and(_ -> !imports.isEmpty()));
         long moveId = scenario.startMove(0, 1);
         scenario.awaitFirst(imports);
         scenario.runMoveCommand(new AdminCommand.CancelMove(moveId));
