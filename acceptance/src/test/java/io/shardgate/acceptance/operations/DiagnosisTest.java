@@ -1,8 +1,8 @@
 package io.shardgate.acceptance.operations;
 
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.fixture.RunningCommand.findProgram;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
-import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -95,7 +95,14 @@ class DiagnosisTest {
         try (Jedis jedis = connectGame(0)) {
             jedis.hset("{wide}", Map.of("1", "", "2", "", "3", ""));
         }
-        assertThat(runProgram("valkey-cli", "-u", "redis://oncall:reader-password@" + ClusterFixture.HOST + ":" + cluster.getRouterPort(0), "--bigkeys").assertSuccess().stdout())
+        assertThat(runProgram(
+                                "valkey-cli",
+                                "-u",
+                                "redis://oncall:reader-password@" + ClusterFixture.HOST + ":"
+                                        + cluster.getRouterPort(0),
+                                "--bigkeys")
+                        .assertSuccess()
+                        .stdout())
                 .containsPattern("Biggest +hash found .*\\{wide}.* has 3 fields");
     }
 

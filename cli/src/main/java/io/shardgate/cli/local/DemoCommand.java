@@ -57,7 +57,9 @@ public final class DemoCommand implements Callable<Integer> {
         System.out.printf(
                 "Starting 3 coordinators, %d groups of 3 storage nodes and %d routers in %s%n",
                 GROUP_COUNT, ROUTER_COUNT, directory);
-        int basePort = requestedPort != null ? requestedPort : Ports.reserveRange(ClusterLayout.countPorts(GROUP_COUNT, ROUTER_COUNT));
+        int basePort = requestedPort != null
+                ? requestedPort
+                : Ports.reserveRange(ClusterLayout.countPorts(GROUP_COUNT, ROUTER_COUNT));
         LaunchConfiguration configuration = cluster.startCluster(new ClusterRequest(
                 GROUP_COUNT,
                 ROUTER_COUNT,
