@@ -17,6 +17,7 @@ import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RouterSettings;
@@ -194,6 +195,20 @@ class WriteRoutingTest {
 
         assertThat(fixture.takeRequests()).isEmpty();
         fixture.sendReply(repeatedRequest, ":1\r\n", 10);
+        assertThat(fixture.listStatuses()).containsExactly(Status.EXECUTED);
+    }
+
+    @Test
+    void replacesEachRequestIdThatExpiresDuringAWait() {
+        fixture.submitCommand("INCR b");
+        for (int generation = 2; generation <= RequestIds.MAX_REPLACEMENT_COUNT + 2; generation++) {
+            fixture.sendRefusal(fixture.takeOnlyRequest(), STALE_ROUTE, new ShardRoute(0, generation, 0), null);
+            fixture.sendReply(
+                    fixture.takeOnlyRequest(), "-REQIDEXPIRED too old; generate new IDs with time=5000\r\n", 9);
+        }
+
+        assertThat(fixture.listStatuses()).isEmpty();
+        fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 10);
         assertThat(fixture.listStatuses()).containsExactly(Status.EXECUTED);
     }
 

@@ -149,6 +149,7 @@ public final class ResponseHandler {
         metrics.recordRefusal(reason);
         node.recordLatency(request.isWrite, nowNanos - request.sendNanos, false, nowNanos);
         request.stopWaiting();
+        request.requestIdReplacementCount = 0;
         request.delayReason = RequestErrors.describeRefusal(reason);
         request.isOutcomeUnknown |= request.hasEffect && reason == RefusalReason.OUTCOME_UNKNOWN;
         if (reason == RefusalReason.STALLED) {

@@ -93,6 +93,7 @@ final class RoutedRequest {
     /** Present exactly for a write. */
     byte @Nullable [] requestId;
 
+    /** Counts only consecutive replacements, because an ID that expires during a wait shows no disagreement of the clocks. */
     int requestIdReplacementCount;
 
     /** The group whose admission limit counts this request. */
