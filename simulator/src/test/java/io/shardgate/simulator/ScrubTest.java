@@ -67,6 +67,23 @@ class ScrubTest {
         scenario.checkRecovery();
     }
 
+    /** Otherwise the digest would count as that of the copy which repairs the store. */
+    @Test
+    void digestIsNotReportedOnceItsStoreIsDamaged() {
+        scenario.runUntilSent(Scenario.hasSender(follower)
+                .and(envelope -> envelope.message() instanceof StoreReport report && report.digest() != 0));
+        scenario.network.holdMessages(hasType(StoreReport.class).and(Scenario.hasReceiver(primary)));
+        List<Envelope> reports = scenario.recordMessages(Scenario.hasSender(follower)
+                .and(envelope -> envelope.message() instanceof StoreReport report
+                        && !report.damagedShardIds().isEmpty()));
+
+        damage.damageShardAndHoldRepair(follower, 0);
+
+        assertThat(reports)
+                .isNotEmpty()
+                .allMatch(envelope -> ((StoreReport) envelope.message()).digest() == 0);
+    }
+
     @Test
     void threeDifferentDigestsOnlyRaiseAnAlert() {
         primary.alterStore(findStoreId(primary, 0), 0);

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class PeerReports {
     private long nextReportNanos;
     private long scrubIndex;
     private long digest;
+    private BooleanSupplier isScrubbedStoreUnchanged = () -> false;
     private SpaceLevel reportedSpaceLevel = SpaceLevel.NORMAL;
     private boolean hasPeerWithLowSpace;
     private long commitLatencyNanos;
@@ -63,8 +65,12 @@ public final class PeerReports {
                         .toList();
     }
 
-    /** Sets the components of these names in this member's reports. */
-    public void setScrubProgress(long newScrubIndex, long newDigest) {
+    /**
+     * Sets the components of these names in this member's reports. A report also says whether the store is a copy, so it has
+     * the digest only while {@code isStoreUnchanged}.
+     */
+    public void setScrubProgress(long newScrubIndex, long newDigest, BooleanSupplier isStoreUnchanged) {
+        isScrubbedStoreUnchanged = isStoreUnchanged;
         if (scrubIndex != newScrubIndex || digest != newDigest) {
             scrubIndex = newScrubIndex;
             digest = newDigest;
@@ -214,7 +220,7 @@ public final class PeerReports {
                         .map(ShardState::getShardId)
                         .toList(),
                 scrubIndex,
-                digest,
+                isScrubbedStoreUnchanged.getAsBoolean() ? digest : 0,
                 data.state().getRecoveryTerm(),
                 commitLatencyNanos,
                 needsStoreSizes,

@@ -97,7 +97,7 @@ public final class Scrubber {
                         shard.getStoreId(),
                         data.state().getCommitIndex(),
                         new ShardScrub(context, data.replicas(), replica));
-                peerReports.setScrubProgress(running.beginIndex(), 0);
+                reportProgress(running);
             }
         }
     }
@@ -122,7 +122,7 @@ public final class Scrubber {
         schedule.updateShards();
         List<StoreReport> reports = peerReports.listRecentReports();
         if (running != null && canComplete(running, reports, primary != null)) {
-            peerReports.setScrubProgress(running.beginIndex(), running.scrub().getDigest());
+            reportProgress(running);
         } else {
             stopScrub();
         }
@@ -144,14 +144,22 @@ public final class Scrubber {
      * peer may have passed ScrubEnd too. The digests of a former store say nothing about a shard that has moved away and back.
      */
     private boolean canComplete(RunningScrub current, List<StoreReport> reports, boolean isPrimary) {
-        ShardState shard = data.state().findShard(current.storeId().shardId());
-        return shard != null
-                && shard.getStoreId().equals(current.storeId())
-                && !current.scrub().isAbandoned()
+        return isStoreUnchanged(current)
                 && !(isPrimary
                         && reports.stream()
                                 .anyMatch(report -> report.commitIndex() >= current.beginIndex()
                                         && report.scrubIndex() != current.beginIndex()));
+    }
+
+    private boolean isStoreUnchanged(RunningScrub current) {
+        ShardState shard = data.state().findShard(current.storeId().shardId());
+        return shard != null
+                && shard.getStoreId().equals(current.storeId())
+                && !current.scrub().isAbandoned();
+    }
+
+    private void reportProgress(RunningScrub current) {
+        peerReports.setScrubProgress(current.beginIndex(), current.scrub().getDigest(), () -> isStoreUnchanged(current));
     }
 
     private Optional<ScrubEntry> createNextEntry(List<StoreReport> reports) {
@@ -195,7 +203,7 @@ public final class Scrubber {
         if (running != null) {
             running.scrub().abandonScrub();
             running = null;
-            peerReports.setScrubProgress(0, 0);
+            peerReports.setScrubProgress(0, 0, () -> false);
         }
     }
 }
