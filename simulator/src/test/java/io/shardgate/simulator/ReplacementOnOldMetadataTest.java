@@ -6,6 +6,7 @@ import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -80,6 +81,30 @@ class ReplacementOnOldMetadataTest {
         List.of(partition, copyLoss).forEach(Fault::endFault);
 
         assertPrimaryCommitsNothing();
+    }
+
+    /** The directories that a restore has abandoned report the same, so only an operator can choose these. */
+    @Test
+    void forcedRecoveryKeepsEveryWriteOfThreeDisksThatOldMetadataDoesNotList() {
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        List<StorageHost> members = List.of(primary, follower, replaced);
+        for (StorageHost member : members) {
+            member.replaceImage(new DiskImage());
+            member.startProcess();
+            scenario.runUntil(() -> member.isVerified() && !member.getStatus().isBlank());
+            scenario.cluster.waitUntilHealthy();
+        }
+        scenario.submitDeposit();
+        members.forEach(Host::killProcess);
+        restoreMetadata(oldMetadata);
+        members.forEach(Host::startProcess);
+        scenario.runForMillis(10_000);
+        assertThat(scenario.fetchGroup(0).problem()).contains("is not listed", "'group recover'");
+
+        scenario.cluster.runCommand(new AdminCommand.RecoverGroup(0), AdminResult.Done.class);
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.checkRecovery();
     }
 
     /** A disk that a deposed primary has verified reports the same as this one. */

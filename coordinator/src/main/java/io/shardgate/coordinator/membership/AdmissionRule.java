@@ -119,7 +119,8 @@ final class AdmissionRule {
         // The metadata may be the older one, which only another member's list can show.
         return ownVersion > listedVersion && !diskGroup.isServing()
                 ? "but its diskId=" + heartbeat.diskId()
-                        + " is not listed, and no other member has confirmed the list yet"
+                        + " is not listed, and no other member has confirmed the list yet, so start one on a listed disk,"
+                        + " or run 'group recover' if old coordinator disks list none of the current ones"
                 : "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
                         + ", so start the node on that disk or on a new --data-dir";
     }
