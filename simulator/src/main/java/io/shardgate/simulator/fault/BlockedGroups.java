@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * Detects the double faults after which a group may wait for an operator: one member's disk is missing, or has lost the last copy of an entry, and another member has
- * restarted before both others had stored its exclusion; or one member is down, and the others cannot confirm a new metadata epoch. A group that stops for any other reason fails the run.
+ * restarted before both others had stored its exclusion; or one member is down, and the others cannot confirm a new metadata epoch; or old metadata lists none of its disks. A group that stops for any other reason fails the run.
  */
 final class BlockedGroups implements NetworkObserver {
     private static final long CHECK_INTERVAL_NANOS = 15 * SECOND;
@@ -51,6 +51,7 @@ final class BlockedGroups implements NetworkObserver {
     private final Map<Position, Long> readmissionNanosByPosition = new HashMap<>();
 
     private final Map<Integer, Long> appointedTermsByGroupId = new HashMap<>();
+    private boolean isMetadataRolledBack;
 
     BlockedGroups(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -58,6 +59,7 @@ final class BlockedGroups implements NetworkObserver {
 
     /** Call it after a rollback. An exclusion counts again once it is reported in a term that the metadata has appointed. */
     void recordMetadataRollback() {
+        isMetadataRolledBack = true;
         exclusionNanosByPosition.clear();
         StoredMetadata.decodeEntries(cluster.getMetadata().copyContents())
                 .groups()
@@ -160,8 +162,8 @@ final class BlockedGroups implements NetworkObserver {
         cluster.getContext().scheduler().scheduleAction(CHECK_INTERVAL_NANOS, () -> {
             for (StorageHost host : cluster.listStorageHosts()) {
                 if (host.isRunning()
-                        && (host.getStatus().isBlank() || hasLostLastCopyOfEntry(host))
-                        && isBlockedWithout(host)
+                        && (((host.getStatus().isBlank() || hasLostLastCopyOfEntry(host)) && isBlockedWithout(host))
+                                || hasOnlyDisksFromAfterRollback(host.getGroupId()))
                         && recoveredGroupIds.add(host.getGroupId())) {
                     AdminCommand command =
                             host.getStatus().isBlank() && cluster.getRecordLifetime() == RecordLifetime.PROCESS
@@ -176,6 +178,21 @@ final class BlockedGroups implements NetworkObserver {
             }
             scheduleRecoveries();
         });
+    }
+
+    /** Returns whether three members have restarted on disks that their own lists name, and that only older metadata does not. */
+    private boolean hasOnlyDisksFromAfterRollback(int groupId) {
+        Membership stored = readGroup(groupId).membership();
+        return isMetadataRolledBack
+                && cluster.getGroupHosts(groupId).stream()
+                                .filter(Host::isRunning)
+                                .map(StorageHost::getStatus)
+                                .filter(status -> !status.hasJoined()
+                                        && !status.isBlank()
+                                        && stored.hasMember(status.nodeId())
+                                        && !stored.hasDisk(status.nodeId(), status.diskId()))
+                                .count()
+                        == 3;
     }
 
     /** Any other old disk must not stop its group, because the most advanced of the three logs has all that it lacks. */
