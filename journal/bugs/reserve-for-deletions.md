@@ -30,6 +30,14 @@ On a volume without a free byte, level 0 may grow to 12 files before its compact
 instead of 20. The reserve did not grow for 5 s after a release, even with ample space. It now does, as `SpaceReserveTest` shows. A volume that
 is filled before the next measurement still leaves the smaller reserve.
 
+## A filled volume that does not stay full
+
+`FullDiskTest` can also fail because a write is accepted. A running compaction holds its input and its output, and frees one of them after the other program has filled the
+volume. The test's volumes were therefore enlarged from 320 to 800 MiB, which raised the margin from 32 to 80 MiB, and also allowed a larger reserve.
+
+The product needs no more space. In six runs on 320 MiB, table files exceeded the live data by up to 13 MiB at a fill, and once by 34 MiB. The test has the former size again,
+and fills a volume until that excess is below 20 MiB.
+
 ## Flushes
 
 A flush can still give away that part, as `FlushReserveTest` shows. Each batch releases the space of all memtables, because RocksDB may start a flush at any write, and its event

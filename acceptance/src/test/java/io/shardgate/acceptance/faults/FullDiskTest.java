@@ -7,11 +7,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
@@ -74,8 +76,8 @@ class FullDiskTest {
     }
 
     private void checkVolumesFilledByAnotherProgram() {
-        // The margin, a tenth of a volume, must exceed what a running compaction frees: up to the whole store.
-        resizeVolumes(10 * VOLUME_BYTES);
+        // The margin must exceed the garbage that compactions can still free.
+        resizeVolumes(4 * VOLUME_BYTES);
         fillVolumes();
         writeUntilRefused();
         cluster.waitForStatus(status -> status.get("problems").toString().contains("group 0 is out of disk space"));
@@ -120,8 +122,27 @@ class FullDiskTest {
         mountPoints.forEach(mountPoint -> SmallVolumes.resizeVolume(mountPoint, sizeBytes));
     }
 
+    /** A running compaction holds its input and its output. If it then freed more than the margin, the volume would not be full. */
     private void fillVolumes() {
-        mountPoints.forEach(SmallVolumes::fillVolume);
+        long maxTableBytes = (long) (nextIndex - firstIndex) * VALUE_BYTES + VOLUME_BYTES / 4;
+        await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                .ignoreException(UncheckedIOException.class)
+                .untilAsserted(() -> {
+                    for (Path mountPoint : mountPoints) {
+                        long tableBytes = sumTableBytes(mountPoint);
+                        SmallVolumes.fillVolume(mountPoint);
+                        tableBytes = Math.max(tableBytes, sumTableBytes(mountPoint));
+                        assertThat(tableBytes).isLessThan(maxTableBytes);
+                    }
+                });
+    }
+
+    private static long sumTableBytes(Path mountPoint) throws IOException {
+        try (Stream<Path> files = Files.walk(mountPoint)) {
+            return files.filter(file -> file.toString().endsWith(".sst"))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
     }
 
     private void restartMembers() {

@@ -96,6 +96,10 @@ public final class MetadataEnsemble {
         epochs.restoreVersion(versionsByCopy.getOrDefault(oldContents, MetadataEpochs.Version.NONE));
     }
 
+    public long getEpochId() {
+        return epochs.getVersion().epoch().id();
+    }
+
     public long getWrittenBytes() {
         return writtenBytes;
     }

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * Detects the one double fault after which a group may wait for an operator: one member's disk is missing, or has lost the last copy of an entry, and another member has
- * restarted before both others had stored its exclusion. A group that stops for any other reason fails the run.
+ * restarted before both others had stored its exclusion. A group also waits for a lost host if it cannot confirm a new metadata epoch. One that stops for any other reason fails the run.
  */
 final class BlockedGroups implements NetworkObserver {
     private static final long CHECK_INTERVAL_NANOS = 15 * SECOND;
@@ -215,6 +215,20 @@ final class BlockedGroups implements NetworkObserver {
                 && !survivors.stream()
                         .allMatch(
                                 status -> status.lastTerm() == appointedTerm && status.excludedPosition() == position);
+    }
+
+    /** Returns whether a metadata epoch has begun, and the group lacks the serving primary and joined follower that could confirm it. */
+    boolean isUnconfirmedWithout(StorageHost missingHost) {
+        GroupRecord group = readGroup(missingHost.getGroupId());
+        GroupRecord.Confirmation confirmation = group.confirmation();
+        List<Heartbeat> joinedStatuses = cluster.getGroupHosts(group.groupId()).stream()
+                .filter(host -> host.isRunning() && group.membership().hasMember(host.getNodeId()))
+                .map(StorageHost::getStatus)
+                .filter(Heartbeat::hasJoined)
+                .toList();
+        return group.membership().hasMember(missingHost.getNodeId())
+                && (confirmation == null || confirmation.metadataEpoch() != cluster.getMetadata().getEpochId())
+                && (joinedStatuses.size() < 2 || joinedStatuses.stream().noneMatch(Heartbeat::isServing));
     }
 
     private GroupRecord readGroup(int groupId) {
