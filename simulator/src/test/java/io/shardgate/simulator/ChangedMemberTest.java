@@ -3,14 +3,18 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.storage.log.ControlEntry;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +47,26 @@ class ChangedMemberTest {
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.checkRecovery();
         assertThat(scenario.fetchShard(0).groupId()).isEqualTo(1);
+    }
+
+    @Test
+    void targetDeletesItsCopyAfterTheSourceHasAbortedSplitAndChangedEveryAddress() {
+        scenario.submitDeposit();
+        List<Envelope> imports = scenario.recordMessages(hasType(ControlEntry.MoveInBegin.class));
+        Fault linkLoss = scenario.network.dropMessages(
+                hasType(ImportStatus.class).or(hasType(AbortNotice.class)).and(_ -> !imports.isEmpty()));
+        long moveId = scenario.startMove(0, 1);
+        scenario.awaitFirst(imports);
+        scenario.runMoveCommand(new AdminCommand.CancelMove(moveId));
+        scenario.awaitMove(moveId);
+        scenario.completeSplit(0);
+        List<StorageHost> sourceHosts = scenario.cluster.getGroupHosts(0);
+        sourceHosts.forEach(host -> host.changeAddress(scenario.network.allocateAddress()));
+        linkLoss.endFault();
+        sourceHosts.forEach(StorageHost::startProcess);
+
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(1).stream()
+                .allMatch(host -> host.getImage().listStores().stream().noneMatch(store -> store.shardId() == 0)));
     }
 
     @Test
