@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.storage.runtime.NodeContext;
 
 /**
  * Limits the rate of a move's change stream by the commit latency of both groups. The time budget of {@link ImportPacer} protects
@@ -19,12 +18,11 @@ final class CatchUpRateController {
     private static final long OVERLOAD_LATENCY_NANOS = 10_000_000;
 
     /** Above this write rate, the minimum rate is too far from converging to be worth its share of an overloaded disk. */
-    private static final long MIN_PAUSING_WRITE_BYTES_PER_SECOND = 2 * MIN_BYTES_PER_SECOND;
+    static final long MIN_PAUSING_WRITE_BYTES_PER_SECOND = 2 * MIN_BYTES_PER_SECOND;
 
     /** Keeps the target committing, so that its reported latency stays recent. */
     static final long PAUSED_BYTES_PER_SECOND = 512 << 10;
 
-    private static final long MAX_PAUSED_OVERLOAD_TICK_COUNT = 2 * NodeContext.SECOND / MoveContext.TICK_INTERVAL_NANOS;
 
     private static final double STEP_FACTOR = 1.5;
 
@@ -32,7 +30,7 @@ final class CatchUpRateController {
     private final long maxTargetMedianNanos;
     private double bytesPerSecond = MIN_BYTES_PER_SECOND;
     private boolean mayPause;
-    private int pausedOverloadTickCount;
+    private long limitBytesPerSecond = Long.MAX_VALUE;
 
     /** The parameters are the groups' median commit latencies before the catch-up. */
     CatchUpRateController(long sourceMedianNanos, long targetMedianNanos) {
@@ -45,13 +43,13 @@ final class CatchUpRateController {
         mayPause = true;
     }
 
-    /** Returns whether the source has stayed overloaded during a pause. Only an abort ends the move's other cost, the growth of its log. */
-    boolean isPauseIneffective() {
-        return pausedOverloadTickCount >= MAX_PAUSED_OVERLOAD_TICK_COUNT;
+    /** Sets a further limit, from {@link MoveLoadLimit}. */
+    void setLimit(long limitBytesPerSecond) {
+        this.limitBytesPerSecond = limitBytesPerSecond;
     }
 
     long getBytesPerSecond() {
-        return (long) bytesPerSecond;
+        return Math.min((long) bytesPerSecond, limitBytesPerSecond);
     }
 
     /** Runs at each tick of the move. The players have priority, so an overload lowers the rate even below that of their writes. */
@@ -64,7 +62,6 @@ final class CatchUpRateController {
                 || isSourceOverloaded
                 || targetMedianNanos > 2 * Math.max(maxTargetMedianNanos, OVERLOAD_LATENCY_NANOS);
         boolean isPaused = mayPause && isOverloaded && writeBytesPerSecond > MIN_PAUSING_WRITE_BYTES_PER_SECOND;
-        pausedOverloadTickCount = Math.max(0, pausedOverloadTickCount + (isPaused && isSourceOverloaded ? 1 : -1));
         bytesPerSecond = isPaused
                 ? PAUSED_BYTES_PER_SECOND
                 : Math.max(

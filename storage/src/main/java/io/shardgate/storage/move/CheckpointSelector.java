@@ -74,13 +74,14 @@ final class CheckpointSelector {
         return checkpoint;
     }
 
-    MoveOffer createOffer() {
+    /** {@code addedSlowIntervalCount} is a running total that slows the copy beyond what the commits ask for. */
+    MoveOffer createOffer(long addedSlowIntervalCount) {
         return new MoveOffer(
                 plan.getIdentity(),
                 plan,
                 shard.getLostRanges(),
                 checkpoint,
-                context.primary().pollSlowIntervalCount());
+                context.primary().pollSlowIntervalCount() + addedSlowIntervalCount);
     }
 
     /** Repeats the request, so that a restarted exporter creates the checkpoint again. */

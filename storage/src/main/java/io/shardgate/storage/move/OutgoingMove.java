@@ -78,6 +78,7 @@ final class OutgoingMove {
     private final WriteGate gate;
     private final ConvergenceController convergence;
     private final BacklogEstimator backlog;
+    private final MoveLoadLimit loadLimit;
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
     private @Nullable CatchUpRateController catchUpRate;
@@ -104,6 +105,7 @@ final class OutgoingMove {
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
         this.backlog = new BacklogEstimator(countCommittedWrites(), shard.getCommittedBytes());
         long nowNanos = context.getNanoTime();
+        this.loadLimit = new MoveLoadLimit(context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), nowNanos);
         this.progress = new ProgressTimer(nowNanos);
 
         this.targetUnblockedNanos = nowNanos;
@@ -128,6 +130,9 @@ final class OutgoingMove {
 
     void handleTick() {
         backlog.recordTotals(countCommittedWrites(), shard.getCommittedBytes());
+        if (isOptional()) {
+            updateLoadLimit();
+        }
         if (stream != null) {
             stream.sendProbe();
             requireNonNull(catchUpRate)
@@ -301,6 +306,17 @@ final class OutgoingMove {
                 importedSequence < 0 ? MoveProgress.Phase.COPYING : MoveProgress.Phase.CATCHING_UP, describeBlocker());
     }
 
+    private void updateLoadLimit() {
+        // The wait at the throttle is intended, and has its own limit.
+        long writeNanos = convergence.getThrottleBytesPerSecond() > 0
+                ? context.primary().getMedianCommitLatencyNanos()
+                : context.requests().getWriteLatency().getRecentNanos();
+        loadLimit.updateLimit(context.getNanoTime(), shard.getCommittedBytes(), writeNanos, stream != null);
+        if (catchUpRate != null) {
+            catchUpRate.setLimit(loadLimit.getCatchUpBytesPerSecond());
+        }
+    }
+
     /** Returns whether a scrub has found different digests since the move began. */
     private boolean mayHaveWrongCheckpoint() {
         return shard.getScrubResult().differenceIndex() > shard.getPinIndex();
@@ -327,7 +343,7 @@ final class OutgoingMove {
 
     private void sendOffer() {
         checkpointSelector.requestCheckpoint();
-        target.sendMessage(checkpointSelector.createOffer());
+        target.sendMessage(checkpointSelector.createOffer(loadLimit.getSlowIntervalCount()));
     }
 
     private void recordProgress(ImportStatus newStatus) {
@@ -365,10 +381,10 @@ final class OutgoingMove {
             return "a scrub has outvoted a store from which the target may have copied the shard";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
-        } else if (catchUpRate != null && catchUpRate.isPauseIneffective()) {
+        } else if (loadLimit.shouldAbort()) {
             return "the source cannot carry both the move and the shard's writes of "
-                    + convergence.getWriteBytesPerSecond()
-                    + " bytes/s: its commits stayed slow while the catch-up was paused";
+                    + loadLimit.getWriteBytesPerSecond()
+                    + " bytes/s: they are slow at every rate at which the move could catch up";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {

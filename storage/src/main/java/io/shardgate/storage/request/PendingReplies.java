@@ -1,6 +1,7 @@
 package io.shardgate.storage.request;
 
 import io.shardgate.commands.WriteResult;
+import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import java.util.ArrayDeque;
 
@@ -13,13 +14,16 @@ final class PendingReplies {
 
     private record PendingReply(long index, StorageRequest call, WriteResult result, long sizeBytes) {}
 
+    private final Environment environment;
     private final Responder responder;
     private final UnloggedPlainWrites plainWrites;
     private final long maxBytes;
     private final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
+    private final WriteLatency latency = new WriteLatency();
     private long usedBytes;
 
-    PendingReplies(Responder responder, UnloggedPlainWrites plainWrites, long maxBytes) {
+    PendingReplies(Environment environment, Responder responder, UnloggedPlainWrites plainWrites, long maxBytes) {
+        this.environment = environment;
         this.plainWrites = plainWrites;
         this.responder = responder;
         this.maxBytes = maxBytes;
@@ -27,6 +31,10 @@ final class PendingReplies {
 
     int getReplyCount() {
         return replies.size();
+    }
+
+    WriteLatency getLatency() {
+        return latency;
     }
 
     boolean isFull() {
@@ -43,9 +51,14 @@ final class PendingReplies {
     }
 
     void sendCommittedReplies(long commitIndex) {
+        if (replies.isEmpty() || replies.element().index() > commitIndex) {
+            return;
+        }
+        long nowNanos = environment.getNanoTime();
         while (!replies.isEmpty() && replies.element().index() <= commitIndex) {
             PendingReply pending = replies.remove();
             usedBytes -= pending.sizeBytes();
+            latency.recordWrite(nowNanos - pending.call().readNanos);
             WriteResult result = pending.result();
             responder.sendReply(pending.call(), result.reply(), result.sequence(), result.isDuplicate());
         }

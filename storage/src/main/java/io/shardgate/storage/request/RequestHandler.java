@@ -134,7 +134,7 @@ public final class RequestHandler {
                 },
                 this::dispatchWrite);
         this.pendingReplies =
-                new PendingReplies(responder, plainWrites, context.settings().tailBytes());
+                new PendingReplies(context.environment(), responder, plainWrites, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
                 context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
@@ -231,6 +231,10 @@ public final class RequestHandler {
                     context.clock().getReading().timeMillis());
             serving.writes().executeWithoutLogging(call, shard.getReplica());
         }
+    }
+
+    public WriteLatency getWriteLatency() {
+        return pendingReplies.getLatency();
     }
 
     public WriteGate createGate(long maxThrottleWaitNanos, boolean mayRefuseWrites) {

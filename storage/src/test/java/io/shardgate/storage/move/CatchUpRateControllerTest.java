@@ -38,29 +38,26 @@ class CatchUpRateControllerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"11, 10, false, true", "1, 42, false, false", "1, 10, true, false"})
+    @CsvSource({"11, 10, false", "1, 42, false", "1, 10, true"})
     void overloadPausesTheCatchUpOfLargeWrites(
-            long sourceMillis, long targetMillis, boolean isStoreBehind, boolean isAbortExpected) {
+            long sourceMillis, long targetMillis, boolean isStoreBehind) {
         controller.allowPauses();
         for (int tick = 0; tick < 80; tick++) {
-            assertThat(controller.isPauseIneffective()).isFalse();
             controller.updateRate(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, 35_000_000, isStoreBehind);
             assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.PAUSED_BYTES_PER_SECOND);
         }
-        assertThat(controller.isPauseIneffective()).isEqualTo(isAbortExpected);
 
         controller.updateRate(MILLISECOND, MILLISECOND, 35_000_000, false);
         assertThat(controller.getBytesPerSecond()).isEqualTo(105_000_000);
     }
 
     @Test
-    void mandatoryCatchUpNeitherPausesNorAborts() {
+    void mandatoryCatchUpDoesNotPause() {
         for (int tick = 0; tick < 200; tick++) {
             controller.updateRate(50 * MILLISECOND, MILLISECOND, 35_000_000, false);
         }
 
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
-        assertThat(controller.isPauseIneffective()).isFalse();
     }
 
     private void runTicks(long sourceMillis, long targetMillis) {
