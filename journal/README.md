@@ -137,6 +137,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Admission control](overload.md)
 - [Lag spike and overload](lag-spike.md)
 - [Resends must not multiply work](duplicate-requests.md)
+- [Admission by queue delay](queue-delay.md)
 - [Large writes beside small requests](large-writes.md)
 - [Large requests](wide-workloads.md)
 - [A workload of real players](real-player-workload.md)

@@ -49,5 +49,5 @@ coordinator changed the primary because routers could not reach it. A refusal fo
 | After, with a profiler, and commits of 15 ms that also failed operations before the burst | 22 | 2,031 | 0 |
 | After, with the nodes' C2 threads at `SCHED_IDLE` and no sampling of their metrics | 43 | 0 | 0 |
 
-**The goal of 80% is missed.** Without `SCHED_IDLE`, the loss is in the first two seconds, after which the nodes answer more than the measured capacity. The likely cause, not traced, is that the routers'
+**The goal of 80% was missed** until [admission by queue delay](queue-delay.md). Without `SCHED_IDLE`, the loss is in the first two seconds, after which the nodes answer more than the measured capacity. The likely cause, not traced, is that the routers'
 limits are fully open when the burst begins, so the nodes decode and refuse tens of thousands of requests in code that three JVMs are compiling on the same core.

@@ -1,0 +1,53 @@
+# Admission by queue delay
+
+## Problem
+
+`bench overload` offers three times the capacity for 10 s. Each operation is resent after 100 to 500 ms, each attempt has a timeout of 500 ms, and the
+operation fails after 1 s. The lowest goodput of a fifth of the burst was 15% of the capacity, and 80% is required.
+
+## Where the time went
+
+These are single runs on six cores of a busy host: one for the three storage nodes, two for the routers and three for the generator.
+
+| Observation | Cause |
+|---|---|
+| The nodes answered 35,000 to 80,000 requests/s while 400 to 49,000 operations/s succeeded | The Java client was saturated, and used its replies too late |
+| Client profile: 21% in exception constructors, 23% in the watchdog | Each refusal recorded a stack trace. Sending a backlog kept the I/O thread from its sockets and its timer |
+| The client's threads were fully busy for a second, and sent almost nothing | They failed late calls about as fast as new ones arrived |
+| The nodes refused 2,000 to 17,000 requests/s, and compiled for a third of their core in the first second | A router's limit is open until a node refuses, which it does after 300 ms |
+| Writes took 430 ms at the median, and 400 ms in the 2 s after the burst | They waited for half of their timeout in the router, and again on the node. Refusals also lower the limit, which regrows by a quarter in 100 ms |
+
+With nodes that only the first compiler had compiled, the capacity halved and the generator kept up. Goodput was then 95%, and only the recovery of writes failed.
+So the wrong guess was that the nodes lose their time on refusals alone. A client near its own limit loses more.
+
+## Design
+
+`QueueDelayLimit` refuses a small `CALL` in the router, before any queue, if the group's pending calls exceed its answer rate times the allowed delay. That delay is a
+sixteenth of the remaining timeout for a read, and a quarter for a write. An old retry is therefore refused before a new call.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| Where? | The router | The node: it has decoded the request by then, and does not learn a read's own timeout |
+| Which signal? | The pending count over the rate, which rises at once | The latency of answers, which lags by its own length |
+| Which calls? | Those with a timeout below the router's | All: a batch with a long timeout should wait, and an ordered command must |
+| When? | While answers are slow on average and an event loop is half busy | Always: one stalled shard, a failover or a slow disk would refuse the whole group's calls |
+| Fairness | Sparse flows have their own limits | One limit: the client with the longest timeout would take all of it |
+
+The Java client now sends at most four batches before it reads again, records no stack trace on its own threads, and refuses new calls on the caller's thread while it fails late ones.
+
+## Results
+
+| Cumulative, six busy cores, single runs | Refusals by nodes, per second | Lowest goodput, % |
+|---|---|---|
+| Before | 1,900 to 17,300 | 8; 52 with a profiler |
+| The limit, the bounded sends, no stack traces | At most 1,800 | 17. The generator's three cores were saturated |
+| And a generator heap of 6 GiB, beside a build on the same cores | At most 1,900 | 0.2, which showed the client's third cause |
+| And refusals on the caller's thread, with nodes at half speed | At most 2,200 | 91, and a normal recovery |
+
+The changes were not separated on a quiet machine. `tools/measure.py` now keeps the routers and the generator off the nodes' core, and gives the generator that heap.
+On 32 cores, two unverified runs of commit 71470006 kept 85% and 108%. The second had a noisy host, and writes that took 590 ms at p99 before the burst; it failed 1,025 operations afterwards.
+
+**Cost.** A client with a short timeout gets `TRYAGAIN` in a slowdown of a few hundred milliseconds that it would otherwise have waited through. At 60% of the capacity
+on one core, that was 0.2% and 0.3% of the calls in a quiet run's two phases.
+
+**Not built.** The rate is the highest of ten windows, which overestimates a bursty group: writes take about 240 ms instead of 125, so more of them end after their operation has failed. The mean would waste less, and refuse more after a pause.
