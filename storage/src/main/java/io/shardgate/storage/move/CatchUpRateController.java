@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-
 /**
  * Limits the rate of a move's change stream by the commit latency of both groups. The time budget of {@link ImportPacer} protects
  * only the event loops, whereas an import also takes the disks, and the cores of worker and compaction threads.
@@ -22,7 +21,6 @@ final class CatchUpRateController {
 
     /** Keeps the target committing, so that its reported latency stays recent. */
     static final long PAUSED_BYTES_PER_SECOND = 512 << 10;
-
 
     private static final double STEP_FACTOR = 1.5;
 

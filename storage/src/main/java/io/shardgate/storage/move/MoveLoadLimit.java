@@ -80,8 +80,9 @@ final class MoveLoadLimit {
             return;
         }
         long ageNanos = nowNanos - startNanos;
-        writeBytesPerSecond += ((double) (writtenBytes - lastWrittenBytes) * SECOND - writeBytesPerSecond * elapsedNanos)
-                / Math.max(elapsedNanos, Math.min(ageNanos, RATE_WINDOW_NANOS));
+        writeBytesPerSecond +=
+                ((double) (writtenBytes - lastWrittenBytes) * SECOND - writeBytesPerSecond * elapsedNanos)
+                        / Math.max(elapsedNanos, Math.min(ageNanos, RATE_WINDOW_NANOS));
         lastUpdateNanos = nowNanos;
         lastWrittenBytes = writtenBytes;
         areWritesSlow = isWriteRateHigh() && writeNanos > slowWriteNanos;

@@ -105,7 +105,8 @@ final class OutgoingMove {
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
         this.backlog = new BacklogEstimator(countCommittedWrites(), shard.getCommittedBytes());
         long nowNanos = context.getNanoTime();
-        this.loadLimit = new MoveLoadLimit(context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), nowNanos);
+        this.loadLimit = new MoveLoadLimit(
+                context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), nowNanos);
         this.progress = new ProgressTimer(nowNanos);
 
         this.targetUnblockedNanos = nowNanos;

@@ -1,8 +1,8 @@
 package io.shardgate.storage.request;
 
 import io.shardgate.commands.WriteResult;
-import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.runtime.Environment;
 import java.util.ArrayDeque;
 
 /**

@@ -133,8 +133,11 @@ public final class RequestHandler {
                     lockWaiters.addWaiter(call, lock);
                 },
                 this::dispatchWrite);
-        this.pendingReplies =
-                new PendingReplies(context.environment(), responder, plainWrites, context.settings().tailBytes());
+        this.pendingReplies = new PendingReplies(
+                context.environment(),
+                responder,
+                plainWrites,
+                context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
                 context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));

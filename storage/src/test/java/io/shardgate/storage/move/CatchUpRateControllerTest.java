@@ -39,8 +39,7 @@ class CatchUpRateControllerTest {
 
     @ParameterizedTest
     @CsvSource({"11, 10, false", "1, 42, false", "1, 10, true"})
-    void overloadPausesTheCatchUpOfLargeWrites(
-            long sourceMillis, long targetMillis, boolean isStoreBehind) {
+    void overloadPausesTheCatchUpOfLargeWrites(long sourceMillis, long targetMillis, boolean isStoreBehind) {
         controller.allowPauses();
         for (int tick = 0; tick < 80; tick++) {
             controller.updateRate(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, 35_000_000, isStoreBehind);
