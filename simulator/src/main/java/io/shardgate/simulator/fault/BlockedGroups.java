@@ -227,7 +227,8 @@ final class BlockedGroups implements NetworkObserver {
                 .filter(Heartbeat::hasJoined)
                 .toList();
         return group.membership().hasMember(missingHost.getNodeId())
-                && (confirmation == null || confirmation.metadataEpoch() != cluster.getMetadata().getEpochId())
+                && (confirmation == null
+                        || confirmation.metadataEpoch() != cluster.getMetadata().getEpochId())
                 && (joinedStatuses.size() < 2 || joinedStatuses.stream().noneMatch(Heartbeat::isServing));
     }
 

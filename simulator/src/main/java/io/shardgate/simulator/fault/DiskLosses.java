@@ -279,7 +279,9 @@ final class DiskLosses implements NetworkObserver {
     private void scheduleLostHostCheck(StorageHost lostHost, StorageHost spare) {
         cluster.getContext().scheduler().scheduleAction(20 * SECOND, () -> {
             // No spare replaces a member during a dispute.
-            if (blockedGroups.isBlockedWithout(lostHost) || blockedGroups.isUnconfirmedWithout(lostHost) || disputedShards.hasOpenDispute(lostHost.getGroupId())) {
+            if (blockedGroups.isBlockedWithout(lostHost)
+                    || blockedGroups.isUnconfirmedWithout(lostHost)
+                    || disputedShards.hasOpenDispute(lostHost.getGroupId())) {
                 restartLostHost(spare.getNodeId());
             }
         });
