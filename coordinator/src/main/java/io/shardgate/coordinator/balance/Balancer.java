@@ -328,8 +328,8 @@ public final class Balancer {
     }
 
     private int countOwnMoves() {
-        return (int) tracker.listMoves().stream()
-                .filter(move -> move.initiator == Initiator.BALANCER && !move.hasEnded())
+        return (int) tracker.listRunningMoves().stream()
+                .filter(move -> move.initiator == Initiator.BALANCER)
                 .count();
     }
 

@@ -46,7 +46,7 @@ public final class MoveScheduler {
 
     private void runRound() {
         context.scheduleTask(ROUND_INTERVAL_MILLIS, this::runRound);
-        tracker.listMoves().forEach(this::abortIfTargetUnhealthy);
+        tracker.listRunningMoves().forEach(this::abortIfTargetUnhealthy);
         startEvacuations();
         balancer.runRound();
     }
@@ -86,9 +86,12 @@ public final class MoveScheduler {
 
     private void startEvacuations() {
         HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
+        boolean hasBoundPool = state.getPoolCatalog().pools().stream().anyMatch(pool -> !pool.region().isEmpty());
         for (Group group : state.getGroups().values()) {
             abortMisdirectedMoves(group);
-            evacuateShards(group, copies);
+            if (hasBoundPool || group.isDraining()) {
+                evacuateShards(group, copies);
+            }
         }
     }
 

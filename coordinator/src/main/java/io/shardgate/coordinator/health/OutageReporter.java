@@ -56,12 +56,12 @@ public final class OutageReporter {
                 .collect(Collectors.toSet());
         for (Shard shard : state.getShards()) {
             boolean isOwnerIntact = intactGroupIds.contains(shard.getRoute().groupId());
-            Group owner = state.getGroups().get(shard.getRoute().groupId());
+            Group impairedOwner = isOwnerIntact ? null : state.getGroups().get(shard.getRoute().groupId());
             if (state.restore.isRunning()
                     || isShardContested.test(shard.id)
-                    || (owner != null && !isOwnerIntact && isDisputed(shard, owner))) {
+                    || (impairedOwner != null && isDisputed(shard, impairedOwner))) {
                 shardIds.add(shard.id);
-            } else if (owner != null && (isOwnerIntact ? shard.isActivated() : isServed(shard, owner))) {
+            } else if (isOwnerIntact ? shard.isActivated() : impairedOwner != null && isServed(shard, impairedOwner)) {
                 outageStartMillisByShardId.remove(shard.id);
             } else if (nowMillis - outageStartMillisByShardId.computeIfAbsent(shard.id, _ -> nowMillis)
                     >= OutageNotice.MIN_OUTAGE_MILLIS) {

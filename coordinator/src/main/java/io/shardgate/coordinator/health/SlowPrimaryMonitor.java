@@ -9,11 +9,10 @@ import io.shardgate.coordinator.state.MapPublisher;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.TimingMessage.TimingReport;
-import java.util.EnumMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes a primary that stays slower than both of its followers, and keeps that role and the reads off a slow member. */
@@ -34,8 +33,10 @@ public final class SlowPrimaryMonitor {
 
     private static final long MAX_BACKOFF_MILLIS = 600_000;
 
+    private static final List<SlownessCause> CAUSES = List.of(SlownessCause.values());
+
     private static final class MemberHistory {
-        private final Map<SlownessCause, Double> evidenceMillis = new EnumMap<>(SlownessCause.class);
+        private final double[] evidenceMillis = new double[CAUSES.size()];
         private Sample sample;
         private long announcedAtMillis = CoordinatorContext.NEVER;
 
@@ -47,10 +48,11 @@ public final class SlowPrimaryMonitor {
         @Nullable
         SlownessCause addEvidence(Sample first, Sample second, long elapsedMillis) {
             SlownessCause verdict = null;
-            for (SlownessCause cause : SlownessCause.values()) {
+            for (int index = 0; index < evidenceMillis.length; index++) {
+                SlownessCause cause = CAUSES.get(index);
                 double weight = cause.weighEvidence(sample, first, second);
-                double sumMillis = evidenceMillis.getOrDefault(cause, 0.0) + weight * elapsedMillis;
-                evidenceMillis.put(cause, Math.clamp(sumMillis, 0, VERDICT_MILLIS));
+                double sumMillis = evidenceMillis[index] + weight * elapsedMillis;
+                evidenceMillis[index] = Math.clamp(sumMillis, 0, VERDICT_MILLIS);
                 verdict = verdict == null && weight > 0 && sumMillis >= VERDICT_MILLIS ? cause : verdict;
             }
             return verdict;
@@ -118,9 +120,13 @@ public final class SlowPrimaryMonitor {
     }
 
     private void compareMembers(Group group, GroupHistory history, long elapsedMillis) {
-        List<MemberHistory> members = group.listNodes(Node::isVerified).stream()
-                .flatMap(node -> Stream.ofNullable(findMember(history, node)))
-                .toList();
+        List<MemberHistory> members = new ArrayList<>(3);
+        for (Node node : group.listNodes(Node::isVerified)) {
+            MemberHistory member = findMember(history, node);
+            if (member != null) {
+                members.add(member);
+            }
+        }
         // Without a third member, every commit needs the slow one in either role.
         if (members.size() < 3) {
             return;

@@ -87,11 +87,12 @@ enum SlownessCause {
         }
 
         private long getRoundTripMicros(Sample peer) {
-            return report.peers().stream()
-                    .filter(latency -> latency.nodeId().equals(peer.node.getId()))
-                    .mapToLong(MemberLatency::roundTripMicros)
-                    .findFirst()
-                    .orElse(-1);
+            for (MemberLatency latency : report.peers()) {
+                if (latency.nodeId().equals(peer.node.getId())) {
+                    return latency.roundTripMicros();
+                }
+            }
+            return -1;
         }
     }
 

@@ -63,6 +63,7 @@ public final class MoveTracker {
     public final SplitTracker splits;
     private final ShardReportBases reportBases;
     private final NavigableMap<MoveKey, Move> moves = new TreeMap<>(MoveKey.ORDER);
+    private final NavigableMap<MoveKey, Move> runningMoves = new TreeMap<>(MoveKey.ORDER);
     private final Map<Long, Move> movesByRequestId = new HashMap<>();
     private final ArrayDeque<Move> endedMoves = new ArrayDeque<>();
     private Runnable endListener = () -> {};
@@ -88,12 +89,17 @@ public final class MoveTracker {
         return moves.values();
     }
 
+    /** Periodic work must use this instead of {@link #listMoves}, which includes the history. */
+    public Collection<Move> listRunningMoves() {
+        return runningMoves.values();
+    }
+
     public long getHighestMoveId() {
         return highestMoveId;
     }
 
     public int countRunningMoves() {
-        return moves.size() - endedMoves.size();
+        return runningMoves.size();
     }
 
     public @Nullable Move findMove(long moveId) {
@@ -379,6 +385,7 @@ public final class MoveTracker {
     private void endMove(Move move, MoveProgress last, Phase phase, String reason) {
         MovePlan plan = move.getPlan();
         Shard shard = state.getShard(plan.shardId());
+        runningMoves.remove(new MoveKey(plan));
         shard.removeMove(move);
         shard.setLastMoveEndedAtMillis(context.getMillis());
         listGroups(plan).forEach(group -> group.removeMove(move));
@@ -410,6 +417,7 @@ public final class MoveTracker {
         if (move.hasEnded()) {
             addToHistory(move, shard);
         } else {
+            runningMoves.put(new MoveKey(plan), move);
             shard.addMove(move);
             listGroups(plan).forEach(group -> group.addMove(move));
         }

@@ -53,7 +53,7 @@ public final class ShardConflicts {
     }
 
     public boolean isContested(int shardId) {
-        return conflicts.stream().anyMatch(conflict -> conflict.shardId() == shardId);
+        return !conflicts.isEmpty() && conflicts.stream().anyMatch(conflict -> conflict.shardId() == shardId);
     }
 
     /** Returns null until this coordinator has found a conflict or has the reports of every group, so that an election restarts no shard. */

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.netty.util.collection.IntObjectHashMap;
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.PoolsRecord;
@@ -36,8 +37,8 @@ public final class ClusterState {
     private final NavigableMap<Integer, Group> groups = new TreeMap<>();
     /** The shards that are not split, by ID. Together they have each slot once. */
     private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
-    /** Also has the split shards, which records of moves may still name. */
-    private final Map<Integer, Shard> knownShards = new HashMap<>();
+    /** Also has the split shards, which records of moves may still name. The key is {@link ShardIds#computeHashKey}. */
+    private final IntObjectHashMap<Shard> knownShards = new IntObjectHashMap<>();
 
     public final RecoveryRecords recoveryRecords;
     public final AppointmentHistory appointments;
@@ -101,7 +102,12 @@ public final class ClusterState {
 
     /** Unlike {@link #findShard}, this also returns a shard that is split, or that has no route yet. */
     public Shard getShard(int shardId) {
-        return knownShards.computeIfAbsent(shardId, Shard::new);
+        Shard shard = knownShards.get(ShardIds.computeHashKey(shardId));
+        if (shard == null) {
+            shard = new Shard(shardId);
+            knownShards.put(ShardIds.computeHashKey(shardId), shard);
+        }
+        return shard;
     }
 
     public ClusterRecord getRecord() {
@@ -204,11 +210,12 @@ public final class ClusterState {
     }
 
     public @Nullable Shard findShard(int shardId) {
-        return shards.get(shardId);
+        Shard shard = knownShards.get(ShardIds.computeHashKey(shardId));
+        return shard != null && shard.isLeaf ? shard : null;
     }
 
     public boolean isSplit(int shardId) {
-        Shard shard = knownShards.get(shardId);
+        Shard shard = knownShards.get(ShardIds.computeHashKey(shardId));
         return shard != null && shard.getRoute().isSplit();
     }
 
@@ -322,7 +329,7 @@ public final class ClusterState {
         List<Integer> groupIds = cluster.initialGroupIds();
         for (int shardId = 0; shardId < rootCount; shardId++) {
             if (!isSplit(shardId)) {
-                shards.put(shardId, getShard(shardId));
+                addLeaf(getShard(shardId));
             }
             if (!groupIds.isEmpty() && shardId < ClusterIds.getDefaultShardCount(getClusterId())) {
                 applyRoute(new ShardRoute(shardId, 1, groupIds.get(shardId % groupIds.size())));
@@ -367,18 +374,24 @@ public final class ClusterState {
 
     private void splitShard(Shard parent, ShardRoute route) {
         shards.remove(parent.id);
+        parent.isLeaf = false;
         setRoute(parent, route);
         parent.setActivatedGeneration(route.generation());
         for (int childId : ShardIds.listChildIds(parent.id)) {
             Shard child = getShard(childId);
             child.inheritFrom(parent);
-            shards.put(childId, child);
+            addLeaf(child);
             if (shardPins.isPinned(parent.id)) {
                 shardPins.pinShard(childId);
             }
         }
         shardPins.unpinShard(parent.id);
         route.listChildRoutes().forEach(this::applyRoute);
+    }
+
+    private void addLeaf(Shard shard) {
+        shard.isLeaf = true;
+        shards.put(shard.id, shard);
     }
 
     private void setRoute(Shard shard, ShardRoute route) {

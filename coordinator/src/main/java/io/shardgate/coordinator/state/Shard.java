@@ -18,6 +18,9 @@ public final class Shard {
     /** The highest generation that its owner is known to have activated. */
     long activatedGeneration;
 
+    /** The map has this shard, and not its parent or its children. */
+    boolean isLeaf;
+
     long sequence;
     long sizeBytes;
     /** More than one only while an earlier move's end is unreported, or after metadata was lost. */
