@@ -86,7 +86,8 @@ public final class MoveScheduler {
 
     private void startEvacuations() {
         HostCopies copies = HostCopies.countRebuildsAndMoves(context, state);
-        boolean hasBoundPool = state.getPoolCatalog().pools().stream().anyMatch(pool -> !pool.region().isEmpty());
+        boolean hasBoundPool = state.getPoolCatalog().pools().stream()
+                .anyMatch(pool -> !pool.region().isEmpty());
         for (Group group : state.getGroups().values()) {
             abortMisdirectedMoves(group);
             if (hasBoundPool || group.isDraining()) {

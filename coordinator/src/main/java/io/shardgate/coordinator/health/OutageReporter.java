@@ -56,7 +56,9 @@ public final class OutageReporter {
                 .collect(Collectors.toSet());
         for (Shard shard : state.getShards()) {
             boolean isOwnerIntact = intactGroupIds.contains(shard.getRoute().groupId());
-            Group impairedOwner = isOwnerIntact ? null : state.getGroups().get(shard.getRoute().groupId());
+            Group impairedOwner = isOwnerIntact
+                    ? null
+                    : state.getGroups().get(shard.getRoute().groupId());
             if (state.restore.isRunning()
                     || isShardContested.test(shard.id)
                     || (impairedOwner != null && isDisputed(shard, impairedOwner))) {
