@@ -96,7 +96,6 @@ public final class MetadataEnsemble {
         epochs.restoreVersion(versionsByCopy.getOrDefault(oldContents, MetadataEpochs.Version.NONE));
     }
 
-    /** Returns the epoch of the last election. */
     public long getEpochId() {
         return epochs.getVersion().epoch().id();
     }

@@ -32,8 +32,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Detects the double faults after which a group may wait for an operator: one member's disk is missing, or has lost the last copy of an entry, and another member has
- * restarted before both others had stored its exclusion; or one member is down, and the others cannot confirm a new metadata epoch; or old metadata lists none of its disks. A group that stops for any other reason fails the run.
+ * Detects the one double fault after which a group may wait for an operator: one member's disk is missing, or has lost the last copy of an entry, and another member has
+ * restarted before both others had stored its exclusion. A group also waits for a lost host if it cannot confirm a new metadata epoch,
+ * and for a forced recovery if old metadata lists none of its disks. One that stops for any other reason fails the run.
  */
 final class BlockedGroups implements NetworkObserver {
     private static final long CHECK_INTERVAL_NANOS = 15 * SECOND;
@@ -234,33 +235,19 @@ final class BlockedGroups implements NetworkObserver {
                                 status -> status.lastTerm() == appointedTerm && status.excludedPosition() == position);
     }
 
-    /**
-     * Returns whether the group of {@code stoppedHost} waits for it because a metadata epoch has begun. Two members must
-     * confirm the metadata if one serves and the other has joined and is not excluded, so such a pair never justifies a wait.
-     */
-    boolean isUnconfirmedWithout(StorageHost stoppedHost) {
-        GroupRecord group = readGroup(stoppedHost.getGroupId());
+    /** Returns whether a metadata epoch has begun, and the group lacks the serving primary and joined follower that could confirm it. */
+    boolean isUnconfirmedWithout(StorageHost missingHost) {
+        GroupRecord group = readGroup(missingHost.getGroupId());
         GroupRecord.Confirmation confirmation = group.confirmation();
-        List<Heartbeat> members = cluster.getGroupHosts(group.groupId()).stream()
+        List<Heartbeat> joinedStatuses = cluster.getGroupHosts(group.groupId()).stream()
                 .filter(host -> host.isRunning() && group.membership().hasMember(host.getNodeId()))
                 .map(StorageHost::getStatus)
+                .filter(Heartbeat::hasJoined)
                 .toList();
-        return !stoppedHost.isRunning()
-                && group.membership().hasMember(stoppedHost.getNodeId())
-                && confirmation != null
-                && confirmation.metadataEpoch() != cluster.getMetadata().getEpochId()
-                && members.stream()
-                        .filter(Heartbeat::isServing)
-                        .noneMatch(primary -> members.stream()
-                                .anyMatch(follower -> canConfirmGroup(primary, follower, group.membership())));
-    }
-
-    private static boolean canConfirmGroup(Heartbeat primary, Heartbeat follower, Membership membership) {
-        return !follower.equals(primary)
-                && follower.hasJoined()
-                && !follower.isBlank()
-                && follower.term() <= primary.term()
-                && primary.excludedPosition() != membership.findPosition(follower.nodeId());
+        return group.membership().hasMember(missingHost.getNodeId())
+                && (confirmation == null
+                        || confirmation.metadataEpoch() != cluster.getMetadata().getEpochId())
+                && (joinedStatuses.size() < 2 || joinedStatuses.stream().noneMatch(Heartbeat::isServing));
     }
 
     private GroupRecord readGroup(int groupId) {
