@@ -14,3 +14,21 @@ failed at commit 79e956b2. The run took 9 minutes on 10 threads, so there was no
 
 Wrong guesses: the first fix for 4102953 let a clone be fetched only as its parent, so a recovery waited without end for it as its sibling (4206663). Seed 4109404 looked like a leaked lock, because no write of the tag was answered for a minute. A log of the phases of each write showed
 5 million transitions instead. The first test of the discarded `Split` passed without the fix, because the coordinator replaced the stalled primary.
+
+## The remaining classes
+
+The seeds from 4100000 are at commit 79e956b2, those from 4200000 at 12ccd9a3, and those from 4300000 at 066f66f1.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 4111400, 4109647 and six later ones | A member prepared a split, and then installed a snapshot without the parent's store. Its log no longer continued the clones, so the repair of each child reported damage and quarantined it. | Such a clone is outdated. It stays until a peer's copy replaces it, and a forced recovery counts it as the parent at its own sequence (`OutdatedCloneTest`). |
+| 4103984 | A member's store was damaged and repaired between two ticks of its scrub. Its report then had the old store's digest and the new store's lineage, so an independent majority counted as copied, and the shard was disputed. | A report has the digest only while the store is unchanged. |
+| 4301724 | A move throttled a plain write for 8.6 s, with a retention of 1 s. The router replaced its expired ID three times, which was the limit, and then passed `REQIDEXPIRED` to a client that had sent no ID. | Only consecutive replacements count, since only they show that clocks disagree. |
+| 4107999, 4109140, 4116429, 4103086, 4200372 and others | A host was down until its spare would join, and a metadata epoch began while another member restarted. The group must [wait](../group-confirmation.md#cost), but the simulated operator never started the host. | The operator starts it. The promises had named only the reboot of two coordinators; one that restarts without its record during an election suffices. |
+| 4203407 | The metadata was rolled back to before the replacement of all three disks of a group, whose members then restarted. Directories that a [restore has abandoned](later-directories-after-restore.md) report the same, so the refusal is right, but it named no remedy. | The refusal and the promises name `group recover`, which the simulated operator runs. It must keep every commit. |
+
+Deleting the clones with the snapshot would have fixed the observed seeds, but not a clone that outlives its preparation in any other way, and it needs a second
+argument that the clone is not the last copy. Replacing it only by a later copy needs none.
+
+In two of the waiting groups, the records were permanent, which should keep the epoch. The model of ZooKeeper also elects a coordinator that runs alone, as an external ensemble does,
+and that election has no quorum of witnesses. So no random seed checks that permanent records avoid the wait; `OldMetadataWitnessTest` and the coordinator's tests check the rule.
