@@ -11,8 +11,8 @@ With 1,770 writes/s on one key, release 0.2.0 named the shard, but neither the k
 
 Only the second was built. One hook at the completion of a routed request covers plain commands, `SESSION`, `MULTI`, `CALL` and the parts of trades.
 
-- One request in 32 is sampled, at random intervals, because a fixed stride would alias with a client that alternates between keys. The generator is separate from
-  the environment's, so the simulator's seeds keep their meaning.
+- One request in 32 is sampled, at irregular intervals, because a fixed stride would alias with a client that alternates between keys. The intervals are hashes of a
+  counter: a draw from the environment's generator would change every seed, and the architecture test forbids a generator of its own.
 - A full table of 1,024 tags forgets its less busy half. `HotTagsTest` finds a tag with 1% of the requests among 99,000 distinct ones.
 - The slow log keeps no values, because `ERASETAG` could not reach them there.
 - `large-keys` is a client of `SCAN` and `MEMORY USAGE`, so it needs no server code and is subject to admission control. It reads the whole shard.

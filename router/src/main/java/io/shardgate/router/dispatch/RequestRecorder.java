@@ -12,19 +12,17 @@ import io.shardgate.router.diagnosis.HotTags.TagLoad;
 import io.shardgate.router.diagnosis.SlowLog;
 import io.shardgate.router.diagnosis.SlowLog.SlowRequest;
 import io.shardgate.router.routing.RoutingTable;
-import java.util.SplittableRandom;
 
-/** Passes the slow requests of clients, and a random sample of all, to {@link Diagnostics}. Any other request takes no lock. */
+/** Passes the slow requests of clients, and a sample of all, to {@link Diagnostics}. Any other request takes no lock. */
 final class RequestRecorder {
     private static final int MEAN_SAMPLE_INTERVAL = 32;
+    private static final long GOLDEN_RATIO_BITS = 0x9E3779B97F4A7C15L;
 
     private final Environment environment;
     private final RoutingTable routes;
     private final Diagnostics diagnostics;
 
-    /** Separate from the environment's generator, so that sampling changes no other decision. */
-    private final SplittableRandom random = new SplittableRandom(0);
-
+    private long sampleCount;
     private int requestsUntilSample = 1;
 
     RequestRecorder(Environment environment, RoutingTable routes, Diagnostics diagnostics) {
@@ -39,7 +37,8 @@ final class RequestRecorder {
             return;
         }
         if (--requestsUntilSample == 0) {
-            requestsUntilSample = random.nextInt(1, 2 * MEAN_SAMPLE_INTERVAL);
+            // Irregular intervals avoid aliasing with a client's pattern, and draw nothing from the environment's generator.
+            requestsUntilSample = 1 + Math.floorMod(Long.hashCode(++sampleCount * GOLDEN_RATIO_BITS), 2 * MEAN_SAMPLE_INTERVAL - 1);
             recordSample(request, origin.client(), nowNanos);
         }
         if (nowNanos - request.startNanos >= SlowLog.MIN_DURATION_NANOS) {
