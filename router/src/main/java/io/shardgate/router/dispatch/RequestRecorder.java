@@ -37,8 +37,10 @@ final class RequestRecorder {
             return;
         }
         if (--requestsUntilSample == 0) {
-            // Irregular intervals avoid aliasing with a client's pattern, and draw nothing from the environment's generator.
-            requestsUntilSample = 1 + Math.floorMod(Long.hashCode(++sampleCount * GOLDEN_RATIO_BITS), 2 * MEAN_SAMPLE_INTERVAL - 1);
+            // Irregular intervals avoid aliasing with a client's pattern, and draw nothing from the environment's
+            // generator.
+            requestsUntilSample =
+                    1 + Math.floorMod(Long.hashCode(++sampleCount * GOLDEN_RATIO_BITS), 2 * MEAN_SAMPLE_INTERVAL - 1);
             recordSample(request, origin.client(), nowNanos);
         }
         if (nowNanos - request.startNanos >= SlowLog.MIN_DURATION_NANOS) {
