@@ -116,6 +116,7 @@ public final class AdminSession implements AutoCloseable {
                 timeout, hasContactedCoordinator ? RECONNECT_TIMEOUT : FIRST_CONTACT_TIMEOUT);
         Deadline deadline = new Deadline(contactTimeout);
         IOException failure;
+        boolean hasOutdatedCoordinator = false;
         do {
             try {
                 AdminResult result = client.sendRequest(request);
@@ -128,31 +129,33 @@ public final class AdminSession implements AutoCloseable {
             } catch (IOException e) {
                 failure = e;
             }
-            checkUpgrade(request.command());
+            // An election may have ended just after the command failed, so the command must fail between two such answers.
+            boolean hadOutdatedCoordinator = hasOutdatedCoordinator;
+            hasOutdatedCoordinator = mayCoordinatorLackCommand(request.command());
+            if (hadOutdatedCoordinator && hasOutdatedCoordinator) {
+                throw new CliException("the upgrade is unfinished: the elected coordinator answers 'status', but not this command."
+                        + " Restart every process with this release, and run 'shardgate cluster upgrade'");
+            }
             progress.showText("Waiting for an elected coordinator");
-        } while (deadline.waitForRetry());
+        } while (hasOutdatedCoordinator || deadline.waitForRetry());
         throw new CliException("no elected coordinator answered within %s: %s"
                 .formatted(Units.formatDuration(contactTimeout), failure.getMessage()));
     }
 
     /** A coordinator of an earlier release drops a command that it does not know, but answers a request for the status. */
-    private void checkUpgrade(AdminCommand unansweredCommand) {
+    private boolean mayCoordinatorLackCommand(AdminCommand unansweredCommand) {
         int requiredLevel = unansweredCommand instanceof AdminCommand.ResolveShard
                         || unansweredCommand instanceof AdminCommand.RestoreCluster
                 ? FormatLevels.MAX_SUPPORTED
                 : unansweredCommand.getClass().getAnnotation(Tag.class).level();
         try {
-            if (requiredLevel == FormatLevels.MAX_SUPPORTED
+            return requiredLevel == FormatLevels.MAX_SUPPORTED
                     && client.sendRequest(ElectedCoordinatorClient.createRequest(new AdminCommand.GetStatus()))
                             instanceof AdminResult.Status(ClusterStatus status)
-                    && status.formatLevel() < requiredLevel) {
-                throw new CliException(
-                        ("the upgrade is unfinished: coordinatorId=%s has formatLevel=%d, and does not answer this command."
-                                        + " Restart every process with this release, and run 'shardgate cluster upgrade'")
-                                .formatted(status.coordinatorId(), status.formatLevel()));
-            }
+                    && status.formatLevel() < requiredLevel;
         } catch (IOException _) {
             // No coordinator is elected, which the caller reports.
+            return false;
         }
     }
 }
