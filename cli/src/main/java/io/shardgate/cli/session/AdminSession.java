@@ -129,12 +129,14 @@ public final class AdminSession implements AutoCloseable {
             } catch (IOException e) {
                 failure = e;
             }
-            // An election may have ended just after the command failed, so the command must fail between two such answers.
+            // An election may have ended just after the command failed, so the command must fail between two such
+            // answers.
             boolean hadOutdatedCoordinator = hasOutdatedCoordinator;
             hasOutdatedCoordinator = mayCoordinatorLackCommand(request.command());
             if (hadOutdatedCoordinator && hasOutdatedCoordinator) {
-                throw new CliException("the upgrade is unfinished: the elected coordinator answers 'status', but not this command."
-                        + " Restart every process with this release, and run 'shardgate cluster upgrade'");
+                throw new CliException(
+                        "the upgrade is unfinished: the elected coordinator answers 'status', but not this command."
+                                + " Restart every process with this release, and run 'shardgate cluster upgrade'");
             }
             progress.showText("Waiting for an elected coordinator");
         } while (hasOutdatedCoordinator || deadline.waitForRetry());
