@@ -10,7 +10,6 @@ import io.shardgate.core.message.ControlMessage.SplitRequest;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.protocol.ShardIds;
-import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -20,6 +19,7 @@ import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.storage.log.ControlEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -71,7 +71,8 @@ class OutdatedCloneTest extends RecoveryFixture {
             scenario.runForMillis(5);
         }
         List<Envelope> splits = scenario.recordMessages(Scenario.hasType(ControlEntry.Split.class));
-        Fault commitDelay = scenario.network.holdMessages(Scenario.hasType(Ack.class).and(_ -> !splits.isEmpty()));
+        Fault commitDelay =
+                scenario.network.holdMessages(Scenario.hasType(Ack.class).and(_ -> !splits.isEmpty()));
         switchDelay.endFault();
         scenario.awaitFirst(splits);
         lag.endFault();

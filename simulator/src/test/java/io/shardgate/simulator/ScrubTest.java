@@ -79,9 +79,7 @@ class ScrubTest {
 
         damage.damageShardAndHoldRepair(follower, 0);
 
-        assertThat(reports)
-                .isNotEmpty()
-                .allMatch(envelope -> ((StoreReport) envelope.message()).digest() == 0);
+        assertThat(reports).isNotEmpty().allMatch(envelope -> ((StoreReport) envelope.message()).digest() == 0);
     }
 
     @Test

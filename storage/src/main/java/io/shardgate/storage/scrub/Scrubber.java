@@ -159,7 +159,8 @@ public final class Scrubber {
     }
 
     private void reportProgress(RunningScrub current) {
-        peerReports.setScrubProgress(current.beginIndex(), current.scrub().getDigest(), () -> isStoreUnchanged(current));
+        peerReports.setScrubProgress(
+                current.beginIndex(), current.scrub().getDigest(), () -> isStoreUnchanged(current));
     }
 
     private Optional<ScrubEntry> createNextEntry(List<StoreReport> reports) {

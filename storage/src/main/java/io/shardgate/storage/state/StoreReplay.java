@@ -40,7 +40,8 @@ public record StoreReplay(ShardState shard, ShardReplica replica) {
         if (!replica.isDamaged() && replica.getStoreId().isClone() && shard.isSequenceInherited(sequence)) {
             replica.markOutdatedClone();
         } else {
-            replica.getHandle().reportDamage("the store ends at sequence=" + sequence + ", expected " + expectedSequence);
+            replica.getHandle()
+                    .reportDamage("the store ends at sequence=" + sequence + ", expected " + expectedSequence);
         }
     }
 
