@@ -303,6 +303,7 @@ class SplitTest extends SplitFixture {
 
         scenario.completeSplit(0);
         scenario.completeSplit(UPPER_ID);
+        assertThat(backup.fetchStatus().missingCheckpointCount()).isZero();
         backup.waitForRestorePoint();
 
         assertThat(backup.archive.listPoints(firstNumber))

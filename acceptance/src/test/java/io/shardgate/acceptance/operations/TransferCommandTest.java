@@ -259,7 +259,7 @@ class TransferCommandTest {
             pipeline.set("", "é\r\n", SetParams.setParams().pxAt(DEADLINE_MILLIS));
             pipeline.hset(
                     "wide",
-                    IntStream.range(0, 2_500)
+                    IntStream.range(0, 12_000)
                             .boxed()
                             .collect(Collectors.toMap(index -> "field-" + index, String::valueOf)));
             for (int index = 0; index < 17; index++) {

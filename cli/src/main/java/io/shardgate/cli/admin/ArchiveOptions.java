@@ -24,6 +24,14 @@ final class ArchiveOptions {
         return url;
     }
 
+    /** Opens the archive of the running cluster with {@code runningClusterId}. */
+    ClusterArchive openArchiveOf(long runningClusterId) throws IOException {
+        if (!clusterId.isEmpty() && !Long.toHexString(runningClusterId).equalsIgnoreCase(clusterId)) {
+            throw new CliException("--cluster-id=" + clusterId + " is not the named cluster, which has clusterId=" + Long.toHexString(runningClusterId));
+        }
+        return ClusterArchive.openArchive(new ObjectStores(), url, runningClusterId);
+    }
+
     ClusterArchive openArchive() throws IOException {
         ObjectStore.Factory stores = new ObjectStores();
         ObjectStore store = stores.openStore(url);

@@ -143,8 +143,21 @@ final class ContinuousBackupCommands {
 
         @Override
         public Integer call() throws IOException {
-            ClusterArchive clusterArchive = archive.openArchive();
-            long expectedMillis = admin.isClusterSpecified() ? fetchLatestMillis(clusterArchive.clusterId()) : 0;
+            if (!admin.isClusterSpecified()) {
+                return verifyArchive(archive.openArchive(), 0);
+            }
+            long clusterId;
+            long expectedMillis;
+            try (AdminSession session = admin.openSession()) {
+                requireBackupLevel(session);
+                clusterId = session.getStatus().clusterId();
+                expectedMillis = fetchStatus(session).latestRestoreMillis();
+            }
+            return verifyArchive(archive.openArchiveOf(clusterId), expectedMillis);
+        }
+
+        /** {@code expectedMillis} is the time of the last restore point that a running backup has written, or 0. */
+        private int verifyArchive(ClusterArchive clusterArchive, long expectedMillis) throws IOException {
             ArchiveVerifier.Result result = ArchiveVerifier.verifyArchive(
                     clusterArchive, count -> ProgressLine.TERMINAL.showText("Reading object " + count));
             ProgressLine.TERMINAL.eraseLine();
@@ -176,19 +189,6 @@ final class ContinuousBackupCommands {
                 throw new CliException(String.join("\n", problems));
             }
             return 0;
-        }
-
-        /** Returns the time of the last restore point that the cluster has written, or 0 if its backup is not running. */
-        private long fetchLatestMillis(long clusterId) {
-            try (AdminSession session = admin.openSession()) {
-                requireBackupLevel(session);
-                if (session.getStatus().clusterId() != clusterId) {
-                    throw new CliException("the archive is of clusterId=" + Long.toHexString(clusterId)
-                            + ", but the cluster has clusterId="
-                            + Long.toHexString(session.getStatus().clusterId()));
-                }
-                return fetchStatus(session).latestRestoreMillis();
-            }
         }
     }
 

@@ -1,7 +1,6 @@
 package io.shardgate.cli.transfer;
 
 import io.shardgate.cli.text.CliException;
-import io.shardgate.commands.keyspace.KeyChange;
 import java.io.IOException;
 import java.util.Map;
 
@@ -61,13 +60,13 @@ public final class Import implements AutoCloseable {
                 TransferReport.printNotice(
                         "The source is one node of a Redis cluster; repeat the command for each primary");
             }
+            if (hasAllKeys && (mode.isComparing() || mode.deletesMissing())) {
+                source.includeMissingKeys(new ServerReader(clusterConnection, report));
+            }
             printOtherDatabases(source.getInfo(), server.database());
             if (mode.isComparing()) {
                 try (ClusterSink<KeyComparer> sink =
                         createComparingSink(source.getReader().getDeadlineToleranceMillis())) {
-                    if (hasAllKeys) {
-                        yieldMissingKeys(source, sink);
-                    }
                     compareKeys(source, sink);
                 }
             } else {
@@ -91,12 +90,8 @@ public final class Import implements AutoCloseable {
             throw new CliException("the source's database=" + server.database()
                     + " is empty, so --delete-missing would delete every key");
         }
-        // Tracking begins first, so a key that is deleted after its check below is still deleted in the cluster.
         try (ChangeTracker tracker = mode.isFollowing() ? new ChangeTracker(server) : null;
                 ClusterSink<KeyWriter> sink = createWritingSink()) {
-            if (mode.deletesMissing()) {
-                yieldMissingKeys(source, sink);
-            }
             copyKeys(tracker == null ? source : new FollowedSource(source, tracker, sink), sink);
         }
     }
@@ -112,19 +107,6 @@ public final class Import implements AutoCloseable {
     private void compareKeys(KeySource source, ClusterSink<KeyComparer> sink) throws IOException {
         new TransferRun(source, sink, report, new ProgressFile(null)).transferKeys(null);
         sink.getHandlers().forEach(KeyComparer::finishHash);
-    }
-
-    /** Passes a deletion for each key of the cluster that {@code source} lacks. */
-    private void yieldMissingKeys(ServerSource source, KeySink sink) throws IOException {
-        ServerReader clusterReader = new ServerReader(clusterConnection, report);
-        long cursor = 0;
-        do {
-            ServerReader.Page page = clusterReader.scanKeys(cursor);
-            for (byte[] key : source.getReader().listAbsentKeys(page.elements())) {
-                sink.acceptChange(new KeyChange.Deletion(key), 0);
-            }
-            cursor = page.nextCursor();
-        } while (cursor != 0);
     }
 
     private ClusterSink<KeyWriter> createWritingSink() throws IOException {

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes changes with commands whose result does not depend on how often a sequence of them is repeated. */
 record KeyWriter(ServerConnection connection, TransferReport report) implements ClusterSink.BatchHandler {
     private static final int MAX_PART_BYTES = 1 << 20;
-    private static final int MAX_PART_FIELD_COUNT = 2_000;
+
+    /** A typical inventory is one part, because a later part rewrites the pages of the earlier ones. */
+    static final int MAX_PART_FIELD_COUNT = 5_000;
 
     /** Any other error, such as NOSPACE, is no property of the key, and ends the import. */
     private static final Set<String> KEY_ERROR_CODES = Set.of("ERR", "TOOLARGE", "TXNABORT", "WRONGTYPE");

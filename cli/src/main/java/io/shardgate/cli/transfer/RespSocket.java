@@ -49,6 +49,9 @@ final class RespSocket implements AutoCloseable {
         } catch (MalformedReplyException e) {
             socket.close();
             throw new IOException("it does not speak RESP: " + e.getMessage(), e);
+        } catch (EOFException e) {
+            socket.close();
+            throw new IOException("it closed the connection; check whether it needs TLS", e);
         } catch (IOException | RuntimeException e) {
             socket.close();
             throw e;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * reported. A large hash is yielded in consecutive parts, so memory does not depend on a key's size.
  */
 final class ServerReader {
-    /** The keys of a batch, and the entries of a scan's page. */
+    /** The keys of a batch, and of a scan's page. */
     static final int MAX_BATCH_SIZE = 1_000;
 
     private static final long ABSENT = -2;
@@ -99,7 +99,7 @@ final class ServerReader {
     /** Reads a prefix of {@code keys}, and returns its size. */
     private int readBatch(List<TypedKey> keys, KeySource.Listener listener) throws IOException {
         List<byte[][]> commands = keys.stream()
-                .flatMap(key -> listReads(key, 0, MAX_BATCH_SIZE).stream())
+                .flatMap(key -> listReads(key, 0, KeyWriter.MAX_PART_FIELD_COUNT).stream())
                 .toList();
         int readCount = commands.size() / keys.size();
         List<@Nullable Object> replies = connection.executePrefix(commands, readCount);
@@ -131,7 +131,7 @@ final class ServerReader {
     private void readKey(TypedKey key, List<@Nullable Object> firstReplies, KeySource.Listener listener)
             throws IOException {
         List<@Nullable Object> replies = firstReplies;
-        int pageSize = MAX_BATCH_SIZE;
+        int pageSize = KeyWriter.MAX_PART_FIELD_COUNT;
         long cursor = 0;
         boolean isFirstPart = true;
         while (true) {
@@ -139,7 +139,7 @@ final class ServerReader {
                 report.addProblem(0, key.key(), "TOOLARGE a value exceeds 64 MiB");
                 return;
             } else if (replies.isEmpty()) {
-                pageSize /= 10;
+                pageSize = Math.ceilDiv(pageSize, 10);
             } else if (replies.getFirst() instanceof ErrorReply error
                     && error.message().startsWith("WRONGTYPE")) {
                 readKeys(

@@ -1,5 +1,6 @@
 package io.shardgate.cli.transfer;
 
+import io.shardgate.commands.keyspace.KeyChange;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ final class ServerSource implements KeySource {
     private final ServerReader reader;
     private final int database;
     private final Map<String, String> info;
+    private @Nullable ServerReader destinationReader;
     private long scannedCount;
 
     ServerSource(ServerConnection connection, int database, TransferReport report) throws IOException {
@@ -18,6 +20,11 @@ final class ServerSource implements KeySource {
         this.database = database;
         reader = new ServerReader(connection, report);
         info = connection.readInfo("default");
+    }
+
+    /** Makes {@link #readKeys} begin with a deletion of each key that the destination has and this server lacks. */
+    void includeMissingKeys(ServerReader destinationReader) {
+        this.destinationReader = destinationReader;
     }
 
     ServerReader getReader() {
@@ -52,6 +59,9 @@ final class ServerSource implements KeySource {
     @Override
     public void readKeys(Position start, Listener listener) throws IOException {
         scannedCount = start.itemCount();
+        if (destinationReader != null) {
+            readMissingKeys(destinationReader, start, listener);
+        }
         long cursor = start.offset();
         while (true) {
             ServerReader.Page page = reader.scanKeys(cursor);
@@ -67,5 +77,17 @@ final class ServerSource implements KeySource {
             }
             listener.acceptPosition(new Position(cursor, scannedCount));
         }
+    }
+
+    private void readMissingKeys(ServerReader destination, Position start, Listener listener) throws IOException {
+        long cursor = 0;
+        do {
+            ServerReader.Page page = destination.scanKeys(cursor);
+            for (byte[] key : reader.listAbsentKeys(page.elements())) {
+                listener.acceptChange(new KeyChange.Deletion(key), 0);
+            }
+            listener.acceptPosition(start);
+            cursor = page.nextCursor();
+        } while (cursor != 0);
     }
 }

@@ -8,6 +8,7 @@ import io.shardgate.core.message.BackupMessage.CheckpointContent;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadState;
 import io.shardgate.core.message.BackupMessage.UploadedRange;
+import io.shardgate.protocol.ShardIds;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,9 +49,10 @@ final class CheckpointScheduler {
         context.state.getGroups().values().forEach(this::startNextUpload);
     }
 
+    /** A new child has no chain until the next round ends, and then continues that of its ancestor. */
     int countMissingCheckpoints() {
         return (int) context.state.getShards().stream()
-                .filter(shard -> isMissing(shard.id))
+                .filter(shard -> ShardIds.streamPath(shard.id).allMatch(this::isMissing))
                 .count();
     }
 
