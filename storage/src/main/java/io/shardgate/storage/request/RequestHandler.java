@@ -133,8 +133,11 @@ public final class RequestHandler {
                     lockWaiters.addWaiter(call, lock);
                 },
                 this::dispatchWrite);
-        this.pendingReplies =
-                new PendingReplies(responder, plainWrites, context.settings().tailBytes());
+        this.pendingReplies = new PendingReplies(
+                context.environment(),
+                responder,
+                plainWrites,
+                context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
                 context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
@@ -231,6 +234,10 @@ public final class RequestHandler {
                     context.clock().getReading().timeMillis());
             serving.writes().executeWithoutLogging(call, shard.getReplica());
         }
+    }
+
+    public WriteLatency getWriteLatency() {
+        return pendingReplies.getLatency();
     }
 
     public WriteGate createGate(long maxThrottleWaitNanos, boolean mayRefuseWrites) {
