@@ -27,7 +27,8 @@ final class ArchiveOptions {
     /** Opens the archive of the running cluster with {@code runningClusterId}. */
     ClusterArchive openArchiveOf(long runningClusterId) throws IOException {
         if (!clusterId.isEmpty() && !Long.toHexString(runningClusterId).equalsIgnoreCase(clusterId)) {
-            throw new CliException("--cluster-id=" + clusterId + " is not the named cluster, which has clusterId=" + Long.toHexString(runningClusterId));
+            throw new CliException("--cluster-id=" + clusterId + " is not the named cluster, which has clusterId="
+                    + Long.toHexString(runningClusterId));
         }
         return ClusterArchive.openArchive(new ObjectStores(), url, runningClusterId);
     }
