@@ -50,6 +50,11 @@ public final class AdminSession implements AutoCloseable {
     }
 
     public <R extends AdminResult> R executeCommand(AdminCommand command, Class<R> resultType) {
+        return executeCommand(command, resultType, () -> {});
+    }
+
+    /** {@code pendingCheck} runs after each reply that the command is pending, and may throw to end the wait. */
+    public <R extends AdminResult> R executeCommand(AdminCommand command, Class<R> resultType, Runnable pendingCheck) {
         var request = ElectedCoordinatorClient.createRequest(command);
         boolean copiesData = command instanceof AdminCommand.DrainGroup
                 || command instanceof AdminCommand.RebalanceGroups
@@ -61,6 +66,7 @@ public final class AdminSession implements AutoCloseable {
         Deadline deadline = new Deadline(pendingTimeout);
         AdminResult result = callElectedCoordinator(request);
         while (result instanceof AdminResult.Pending(String reason)) {
+            pendingCheck.run();
             if (deadline.hasExpired()) {
                 throw new CliException("timed out after %s, and the command may still take effect: %s"
                         .formatted(Units.formatDuration(pendingTimeout), reason));
