@@ -41,6 +41,27 @@ class BlankFollowerExclusionTest {
         scenario.checkRecovery();
     }
 
+    /** A power loss ends the continuity record, so only the exclusion proves that the remaining follower's log is complete. */
+    @Test
+    void primaryWithoutACoordinatorExcludesABlankFollowerBeforeItsOwnPowerLoss() {
+        scenario.submitDeposit();
+        Fault partition = scenario.cutFromCoordinators(primary);
+        scenario.runForMillis(2_000);
+        Fault copyLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(follower)));
+        follower.replaceImage(new DiskImage());
+        follower.startProcess();
+        scenario.runForMillis(1_500);
+        assertThat(primary.getStatus().excludedPosition()).isNotEqualTo(Membership.NO_POSITION);
+
+        primary.cutPower();
+        partition.endFault();
+        copyLoss.endFault();
+        primary.startProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.checkRecovery();
+    }
+
     @Test
     void verifiedFollowerStaysExcludedUntilItsDiskIsListed() {
         scenario.submitDeposit();

@@ -114,6 +114,30 @@ class DisputeResolutionTest {
         assertThat(scenario.awaitFirst(results)).isInstanceOf(Done.class);
     }
 
+    /** Both rejected members see the decision and the reports at once, and neither learns that the other has acted. */
+    @Test
+    void onlyOneMemberGivesUpItsStoreOnSimultaneousReports() {
+        Fault reportLoss = dropReports();
+        List<AdminResult> results = logDecision(correctHost);
+        Fault copyDelay = scenario.network.holdMessages(hasType(StoreRequest.class));
+        Fault reportDelay = scenario.network.holdMessages(hasType(StoreReport.class));
+        reportLoss.endFault();
+        scenario.runForMillis(2_000);
+        reportDelay.endFault();
+        scenario.runForMillis(5);
+        Fault laterReportDelay = scenario.network.holdMessages(hasType(StoreReport.class));
+        scenario.runForMillis(400);
+        laterReportDelay.endFault();
+        scenario.runForMillis(5_000);
+
+        assertThat(members)
+                .filteredOn(host -> DamageScenario.isDamaged(host, 0))
+                .hasSize(1);
+
+        copyDelay.endFault();
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(Done.class);
+    }
+
     @Test
     void lossOfTwoDisksDoesNotEndTheDispute() {
         damage.rebuildPeersFrom(alteredHost);

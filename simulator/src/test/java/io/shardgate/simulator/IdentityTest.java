@@ -164,6 +164,20 @@ class IdentityTest {
     }
 
     @Test
+    void olderListIsIgnoredWhileNoMessageRepeatsTheNewerOne() {
+        Heartbeat before = primary.getStatus();
+        restartHost(asyncFollower);
+        scenario.runUntil(asyncFollower::isVerified);
+        scenario.runForMillis(1_000);
+        network.dropMessages(hasReceiver(primary).and(envelope -> !(envelope.sender() instanceof ProbeHost)));
+
+        scenario.sendProbe(primary, new MembershipUpdate(before.clusterId(), 0, before.membership()));
+        scenario.runForMillis(200);
+
+        assertThat(hasListed(primary, asyncFollower)).isTrue();
+    }
+
+    @Test
     void primaryVerifiesNoProcessBeforeItHasStoredAListThatNamesIt() {
         Fault stall = primary.getProcess().stallLane(WorkerLane.LOG);
         restartHost(asyncFollower);

@@ -127,6 +127,27 @@ class LongCommandTest {
         }
     }
 
+    /** The long write reads a row from the store, which then changes, and leaves the tail and the cache. */
+    @Test
+    void longWriteCachesNoOutdatedRecord() {
+        String goldKey = SlowWriteTest.findKeyInSlotOf("save");
+        scenario.runCommand("SET", goldKey, "500");
+        writeOtherValues(2_000);
+        scenario.runForMillis(1_000);
+        List<String> write = new ArrayList<>(List.of("TXN", "1102", "HDEL", "save"));
+        write.addAll(listLongNames(""));
+        write.addAll(List.of("2", "GET", goldKey));
+        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
+        scenario.runCall("save-1", write.toArray(String[]::new));
+        scenario.runCommand("SET", goldKey, "400");
+        writeOtherValues(2_000);
+
+        stall.endFault();
+        scenario.runForMillis(1_000);
+
+        assertThat(scenario.runCommand("INCR", goldKey).getText()).isEqualTo("401");
+    }
+
     /** Returns so many bytes that a command with them starts beyond the ordinary size class. */
     private static List<String> listLongNames(String prefix) {
         return Collections.nCopies(1_100, prefix + "n".repeat(4_000));

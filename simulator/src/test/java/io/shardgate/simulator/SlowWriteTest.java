@@ -49,6 +49,19 @@ class SlowWriteTest {
                 .isEqualTo("OK");
     }
 
+    /** A plain command is sent again after a timeout, but {@code CALL} reports it. This value has 256 chunks. */
+    @Test
+    void pacingOfChunksCausesNoTimeoutOfACall() {
+        Scenario scenario = new Scenario(1, 1);
+        scenario.network.delayLinks(
+                (sender, receiver) -> sender instanceof StorageHost && receiver instanceof StorageHost,
+                15 * Durations.MILLISECOND);
+        scenario.submitDeposit();
+
+        assertThat(scenario.runCall("save-1", "SET", "save", "x".repeat(8 << 20)).getText())
+                .isEqualTo("OK");
+    }
+
     /** A process that has just started runs cold code, and waits for a core. This value has 160 chunks. */
     @Test
     void slowIterationsOfThePrimaryCauseNoTimeout() {
