@@ -189,7 +189,7 @@ public final class Session {
                 }));
     }
 
-    /** A logged split may be uncommitted. The token then has the entry of the parent, which also covers the sibling's players. */
+    /** A logged split may be uncommitted. The token then has the entry of the parent, which must also cover the sibling's {@code earlierWrites}. */
     private void recordShardUse(Player player, Map<Player, BitSet> earlierWrites) {
         addRequiredWrites(players.retainShardOf(player, earlierWrites));
         if (token.equals(SessionToken.NEW)) {
@@ -202,7 +202,8 @@ public final class Session {
                 .filter(shardId -> !FoldedSequences.isFolded(entries.getSequence(shardId)))
                 .forEach(shardId -> earlierWrites.keySet().stream()
                         .filter(other -> other.isInShard(shardId))
-                        .forEach(this::getRequiredWrites));
+                        .forEach(other -> requiredWrites.putIfAbsent(
+                                other, (BitSet) earlierWrites.get(other).clone())));
     }
 
     private void addRequiredWrites(Map<Player, BitSet> writes) {
