@@ -29,7 +29,8 @@ class CommandFuzzTest {
             List<String> formerState = readState(shard);
 
             byte[] reply = isWrite(arguments)
-                    ? shard.runWrite(encodeArguments("id" + iteration)[0], arguments).reply()
+                    ? shard.runWrite(encodeArguments("id" + iteration)[0], arguments)
+                            .reply()
                     : shard.runRead(arguments).reply();
 
             assertThat(RespValues.skipValue(reply, 0)).as("%s", command).isEqualTo(reply.length);

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UsersFileFuzzTest {
-    private static final String VALID_TEXT = "# comment\ngame read-write hidden-1 hidden-2\r\nsupport\tread-only hidden-3\n";
+    private static final String VALID_TEXT =
+            "# comment\ngame read-write hidden-1 hidden-2\r\nsupport\tread-only hidden-3\n";
 
     /** Each character is one byte. */
     private static final List<String> INSERTIONS =
@@ -52,7 +53,8 @@ class UsersFileFuzzTest {
             assertThat(users.authenticateUser(name, password.getBytes(UTF_8)))
                     .as("%s", words)
                     .returns(words.get(1).equals("read-write"), ClientUsers.User::mayWrite);
-            assertThat(users.authenticateUser(name, (password + "!").getBytes(UTF_8))).isNull();
+            assertThat(users.authenticateUser(name, (password + "!").getBytes(UTF_8)))
+                    .isNull();
         }
     }
 }

@@ -43,10 +43,11 @@ public final class FuzzCommands {
             TXN 3 SET {a}s 1 4 HSET {b}h f 1
             """.lines().toList();
 
-    private static final List<String> INSERTIONS = List.of((" 0 1 -1 2 3 007 +1 2147483648 -2147483649 9223372036854775 9223372036854775807"
-                    + " -9223372036854775808 18446744073709551616 1e308 1e-4950 1e99999999999 inf nan 0x10 . {b}s {b}h {a}s {} { {@pool:b} f"
-                    + " id \r\n \377 * [ EX PX EXAT PXAT NX XX GT LT GET IFEQ KEEPTTL PERSIST FIELDS COUNT MATCH EQ ID NAME NEW REQID TXN")
-            .split(" ", -1));
+    private static final List<String> INSERTIONS =
+            List.of((" 0 1 -1 2 3 007 +1 2147483648 -2147483649 9223372036854775 9223372036854775807"
+                            + " -9223372036854775808 18446744073709551616 1e308 1e-4950 1e99999999999 inf nan 0x10 . {b}s {b}h {a}s {} { {@pool:b} f"
+                            + " id \r\n \377 * [ EX PX EXAT PXAT NX XX GT LT GET IFEQ KEEPTTL PERSIST FIELDS COUNT MATCH EQ ID NAME NEW REQID TXN")
+                    .split(" ", -1));
 
     private FuzzCommands() {}
 

@@ -19,10 +19,11 @@ class KeyParserFuzzTest {
             """.lines().toList();
 
     /** Each character is one byte. The octal ones are valid, overlong, surrogate, too large and truncated UTF-8 sequences. */
-    private static final List<String> INSERTIONS = List.of(("{ } [ ] , : \" \\ 9 - e . null \\ud800 \\udc00 \\u0000 \0 \t \"key\":\"b\","
-                    + " \"fields\":{}, \"whole\":true, \303\251 \360\237\230\200 \300\200 \340\200\200 \355\240\200"
-                    + " \364\220\200\200 \303 \377")
-            .split(" ", -1));
+    private static final List<String> INSERTIONS =
+            List.of(("{ } [ ] , : \" \\ 9 - e . null \\ud800 \\udc00 \\u0000 \0 \t \"key\":\"b\","
+                            + " \"fields\":{}, \"whole\":true, \303\251 \360\237\230\200 \300\200 \340\200\200 \355\240\200"
+                            + " \364\220\200\200 \303 \377")
+                    .split(" ", -1));
 
     @Test
     void mutatedLineIsRefusedOrKeepsItsBytesThroughAnExport() {

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CommandFuzzTest {
-    private static final List<String> COMMANDS = Stream.concat(FuzzCommands.DATA_COMMANDS.stream(), """
+    private static final List<String> COMMANDS =
+            Stream.concat(FuzzCommands.DATA_COMMANDS.stream(), """
             SLOWLOG GET 1
             SLOWLOG LEN
             HOTTAGS 0
@@ -47,7 +48,9 @@ class CommandFuzzTest {
             for (int index = 0; index < COMMANDS_PER_CONNECTION; index++) {
                 String command = String.join(" ", FuzzCommands.createCommand(inputs, COMMANDS));
                 // RespValues reads only the null of RESP3.
-                byte[] reply = client.sendCommands(command).replaceAll("[$*]-1\r\n", "_\r\n").getBytes(ISO_8859_1);
+                byte[] reply = client.sendCommands(command)
+                        .replaceAll("[$*]-1\r\n", "_\r\n")
+                        .getBytes(ISO_8859_1);
                 fixture.environment.runDeferredTasks();
                 if (reply.length == 0) {
                     assertThat(fixture.takeRequests()).as(command).isNotEmpty();
