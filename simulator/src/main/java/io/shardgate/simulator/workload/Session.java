@@ -200,10 +200,11 @@ public final class Session {
                 .filter(shardId -> entries.getSequence(shardId) != SessionToken.NO_SEQUENCE)
                 .limit(1)
                 .filter(shardId -> !FoldedSequences.isFolded(entries.getSequence(shardId)))
-                .forEach(shardId -> earlierWrites.keySet().stream()
-                        .filter(other -> other.isInShard(shardId))
-                        .forEach(other -> requiredWrites.putIfAbsent(
-                                other, (BitSet) earlierWrites.get(other).clone())));
+                .forEach(shardId -> earlierWrites.forEach((other, numbers) -> {
+                    if (other.isInShard(shardId)) {
+                        requiredWrites.putIfAbsent(other, (BitSet) numbers.clone());
+                    }
+                }));
     }
 
     private void addRequiredWrites(Map<Player, BitSet> writes) {
