@@ -267,4 +267,5 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The simulator excused disputes and refusals that no fault justified](simulator-excused-disputes-and-full-volumes.md)
 - [A check required a log that a snapshot had replaced](snapshot-during-loss-of-two-disks.md)
 - [Several fault tests had become weaker](stricter-exclusion-checks.md)
+- [`cluster up` waited three minutes for a killed node](cluster-up-reused-pid.md)
 - [`IoErrorTest` failed on a loaded machine](untraced-reserve.md)
