@@ -28,6 +28,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 
 - [Transactions on several slots](transactions.md)
 - [Key expiry](key-expiry.md)
+- [Import and export](import-and-export.md)
 - [Erasure of a hash tag](tag-erasure.md)
 - [The time of a command](command-time-and-memory.md)
 

@@ -151,6 +151,40 @@ class TransferCommandTest {
     }
 
     @Test
+    void onlyTheLastDeadlineOfAKeyTakesEffect() throws IOException {
+        Path file = Files.writeString(directory.resolve("input"), """
+                {"key":"persisted","value":"1","deadlineMillis":1}
+                {"key":"extended","fields":{"first":1},"deadlineMillis":1}
+                {"key":"shortened","value":"1","deadlineMillis":4000000000000}
+                {"key":"extended","whole":false,"fields":{"second":2},"deadlineMillis":4000000000000}
+                {"key":"persisted","type":"deadline"}
+                {"key":"shortened","type":"deadline","deadlineMillis":2}
+                """);
+
+        assertThat(cluster.runCommand("import", file).assertSuccess().stdout()).contains("2 keys", "1 others had expired");
+
+        assertThat(jedis.pexpireTime("persisted")).isEqualTo(-1);
+        assertThat(jedis.hgetAll("extended")).containsOnlyKeys("first", "second");
+        assertThat(jedis.pexpireTime("extended")).isEqualTo(DEADLINE_MILLIS);
+        assertThat(jedis.exists("shortened")).isFalse();
+    }
+
+    @Test
+    void followEndsWithAnErrorIfTheSourceSwapsItsDatabase() {
+        int port = Ports.reserveRange(1);
+        try (RunningCommand valkey = startValkey(port);
+                Jedis source = connectToValkey(valkey, port)) {
+            source.set("sword", "1");
+            try (RunningCommand command = cluster.startCommand("import", "redis://" + HOST + ":" + port + "/2", "--follow")) {
+                await().atMost(WAIT_TIMEOUT).untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
+                source.swapDB(1, 2);
+                source.configSet("min-replicas-to-write", "1000");
+                command.waitForExit().assertFailure("SWAPDB");
+            }
+        }
+    }
+
+    @Test
     void cutoverFromALiveValkeyLosesNoWrite() {
         int port = Ports.reserveRange(1);
         String url = "redis://" + HOST + ":" + port + "/2";

@@ -50,6 +50,7 @@ record FollowedSource(ServerSource source, ChangeTracker tracker, KeySink sink) 
             boolean isFenced = tracker.isFenced();
             int keyCount = copyChangedKeys(listener);
             long _ = sink.flushChanges();
+            source.checkDatabaseNotSwapped();
             if (isFenced) {
                 return;
             } else if (noticeDeadline.hasExpired()) {

@@ -2,6 +2,8 @@ package io.shardgate.cli.transfer;
 
 import io.shardgate.cli.text.CliException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 
 /** Copies a source into a cluster, or compares the two. A result without problems means that the cluster has every key of the source. */
@@ -39,9 +41,7 @@ public final class Import implements AutoCloseable {
                 long keyCount = clusterConnection.castReply(clusterConnection.executeCommand("DBSIZE"), Long.class);
                 TransferReport.printNotice("The cluster has " + keyCount + " keys in all");
             } else {
-                try (ClusterSink<KeyWriter> sink = createWritingSink()) {
-                    copyKeys(source, sink);
-                }
+                copyFile(source);
             }
         }
         return report.getCounts();
@@ -96,9 +96,36 @@ public final class Import implements AutoCloseable {
         }
     }
 
-    private void copyKeys(KeySource source, KeySink sink) throws IOException {
+    private void copyFile(FileSource source) throws IOException {
+        ProgressFile progressFile = createProgressFile(source);
+        Path deadlinePath = progressFile.locateCompanionFile();
+        try (LineSink deadlines = LineSink.openFile(deadlinePath, _ -> {})) {
+            try (ClusterSink<KeyWriter> sink = createWritingSink()) {
+                new TransferRun(source, new DeferredDeadlines(sink, deadlines), report, progressFile)
+                        .transferKeys(deadlines.resumeFile(progressFile, mode.isRestarting()));
+            }
+            if (deadlines.flushChanges() > 0) {
+                activateDeadlines(deadlinePath);
+            }
+            progressFile.deleteFile();
+            Files.delete(deadlinePath);
+        }
+    }
+
+    private void activateDeadlines(Path deadlinePath) throws IOException {
+        try (FileSource source = new FileSource(deadlinePath.toString(), report);
+                ClusterSink<DeferredDeadlines.Activator> sink = new ClusterSink<>(cluster, connection -> new DeferredDeadlines.Activator(connection, report))) {
+            new TransferRun(source, sink, report, new ProgressFile(null)).transferKeys(null);
+        }
+    }
+
+    private ProgressFile createProgressFile(KeySource source) throws IOException {
         String identity = source.readIdentity();
-        ProgressFile progressFile = new ProgressFile(identity == null ? null : "import " + clusterId + " " + identity);
+        return new ProgressFile(identity == null ? null : "import " + clusterId + " " + identity);
+    }
+
+    private void copyKeys(KeySource source, KeySink sink) throws IOException {
+        ProgressFile progressFile = createProgressFile(source);
         new TransferRun(source, sink, report, progressFile)
                 .transferKeys(mode.isRestarting() ? null : progressFile.readProgress());
         progressFile.deleteFile();

@@ -7,6 +7,6 @@ import java.io.IOException;
 interface KeySink {
     void acceptChange(KeyChange change, long lineNumber) throws IOException;
 
-    /** Returns once every accepted change is durable or reported. The result is the size of the output file, or 0. */
+    /** Returns once every accepted change is durable or reported. The result is the size of the file that it writes, or 0. */
     long flushChanges() throws IOException;
 }

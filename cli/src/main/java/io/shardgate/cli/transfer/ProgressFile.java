@@ -9,6 +9,7 @@ import io.shardgate.transport.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The saved position of one unfinished transfer. Everything before it is durable, and losing the file only repeats work. */
 final class ProgressFile {
-    /** {@code outputBytes} is the size of an export's file at {@code position}. */
+    /** {@code outputBytes} is the size of the sink's file at {@code position}. */
     record Progress(KeySource.Position position, long outputBytes, TransferReport.Counts counts) {}
 
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(2);
@@ -60,9 +61,25 @@ final class ProgressFile {
                 DurableFiles.replaceFile(path, JsonMapper.shared().writeValueAsBytes(progress));
             }
         } catch (IOException e) {
-            hasFailed = true;
-            TransferReport.printNotice("Cannot save the progress, so an interrupted run will repeat its work: " + e);
+            disableSaving(e);
         }
+    }
+
+    /** Returns the path for the run's own output. It is temporary if the progress cannot be saved. */
+    Path locateCompanionFile() throws IOException {
+        if (path != null) {
+            try {
+                Path companion = Path.of(path + ".jsonl");
+                DurableFiles.createDirectories(requireNonNull(path.getParent()));
+                Files.write(companion, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                return companion;
+            } catch (IOException e) {
+                disableSaving(e);
+            }
+        }
+        Path temporaryPath = Files.createTempFile("shardgate-transfer", ".jsonl");
+        temporaryPath.toFile().deleteOnExit();
+        return temporaryPath;
     }
 
     boolean isSaveDue() {
@@ -73,5 +90,10 @@ final class ProgressFile {
         if (path != null && Files.exists(path)) {
             Files.delete(path);
         }
+    }
+
+    private void disableSaving(IOException e) {
+            hasFailed = true;
+            TransferReport.printNotice("Cannot save the progress, so an interrupted run will repeat its work: " + e);
     }
 }

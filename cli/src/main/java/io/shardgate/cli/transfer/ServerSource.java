@@ -12,6 +12,7 @@ final class ServerSource implements KeySource {
     private final ServerReader reader;
     private final int database;
     private final Map<String, String> info;
+    private final String initialSwapCount;
     private @Nullable ServerReader destinationReader;
     private long scannedCount;
 
@@ -20,11 +21,19 @@ final class ServerSource implements KeySource {
         this.database = database;
         reader = new ServerReader(connection, report);
         info = connection.readInfo("default");
+        initialSwapCount = readSwapCount();
     }
 
     /** Makes {@link #readKeys} begin with a deletion of each key that the destination has and this server lacks. */
     void includeMissingKeys(ServerReader destinationReader) {
         this.destinationReader = destinationReader;
+    }
+
+    /** {@code SWAPDB} invalidates no key and no cursor, so only its call count shows it. */
+    void checkDatabaseNotSwapped() throws IOException {
+        if (!readSwapCount().equals(initialSwapCount)) {
+            throw new IOException("the source has run SWAPDB, or has reset its count; repeat the command with --delete-missing");
+        }
     }
 
     ServerReader getReader() {
@@ -73,10 +82,15 @@ final class ServerSource implements KeySource {
                 throw new IOException(
                         "the source has restarted or failed over, which invalidates its cursors; repeat the command");
             } else if (cursor == 0) {
+                checkDatabaseNotSwapped();
                 return;
             }
             listener.acceptPosition(new Position(cursor, scannedCount));
         }
+    }
+
+    private String readSwapCount() throws IOException {
+        return connection.readInfo("commandstats").getOrDefault("cmdstat_swapdb", "calls=0").split(",", 2)[0];
     }
 
     private void readMissingKeys(ServerReader destination, Position start, Listener listener) throws IOException {

@@ -72,6 +72,12 @@ public final class TransferReport {
         }
     }
 
+    /** Corrects the counts for a key that was added with a deferred deadline. */
+    synchronized void recountAsExpired() {
+        keyCount = Math.max(0, keyCount - 1);
+        expiredCount++;
+    }
+
     /** {@code lineNumber} is 0 for a key of a server. */
     synchronized void addProblem(long lineNumber, byte @Nullable [] key, String reason) {
         String message = (lineNumber == 0 ? "" : "line " + lineNumber + ": ")
