@@ -151,9 +151,13 @@ final class LedgerWorkload {
         acknowledgedWrites.forEach(write -> write.mayBeLost = write.isLost || !isHeld(write, heldSequences));
     }
 
-    /** Requires a restored cluster to refuse the last tokens of its original, and continues with new sessions. */
-    void replaceTokens() {
-        for (Write write : acknowledgedWrites.reversed().stream()
+    int getAcknowledgedWriteCount() {
+        return acknowledgedWrites.size();
+    }
+
+    /** Requires a restored cluster to refuse the last tokens of the first {@code originalWriteCount} writes, and continues with new sessions. */
+    void replaceTokens(int originalWriteCount) {
+        for (Write write : acknowledgedWrites.subList(0, originalWriteCount).reversed().stream()
                 .limit(CHECKED_KEPT_WRITE_COUNT)
                 .toList()) {
             checkInvariant(runUntilAnswered(write.createTokenRead()).isError(), "OriginalTokenIsRefused", write);

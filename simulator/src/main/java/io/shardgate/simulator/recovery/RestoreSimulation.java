@@ -52,6 +52,8 @@ final class RestoreSimulation {
         workload.stopLoad();
         context.scheduler().runFor(SECOND);
 
+        // A move that resumes in the restored cluster can start further writes.
+        int originalWriteCount = workload.getAcknowledgedWriteCount();
         restoreDirectories();
         hosts.forEach(Host::startProcess);
         if (random.nextBoolean()) {
@@ -62,7 +64,7 @@ final class RestoreSimulation {
             // A primary can lose power before it has excluded the blank member.
             faults.recoverBlockedGroups();
         }
-        workload.replaceTokens();
+        workload.replaceTokens(originalWriteCount);
         workload.writeEveryLedger();
         workload.checkHistory();
         ConvergenceChecker.waitUntilConverged(cluster);
