@@ -161,7 +161,8 @@ class TransferCommandTest {
                 {"key":"shortened","type":"deadline","deadlineMillis":2}
                 """);
 
-        assertThat(cluster.runCommand("import", file).assertSuccess().stdout()).contains("2 keys", "1 others had expired");
+        assertThat(cluster.runCommand("import", file).assertSuccess().stdout())
+                .contains("2 keys", "1 others had expired");
 
         assertThat(jedis.pexpireTime("persisted")).isEqualTo(-1);
         assertThat(jedis.hgetAll("extended")).containsOnlyKeys("first", "second");
@@ -175,8 +176,10 @@ class TransferCommandTest {
         try (RunningCommand valkey = startValkey(port);
                 Jedis source = connectToValkey(valkey, port)) {
             source.set("sword", "1");
-            try (RunningCommand command = cluster.startCommand("import", "redis://" + HOST + ":" + port + "/2", "--follow")) {
-                await().atMost(WAIT_TIMEOUT).untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
+            try (RunningCommand command =
+                    cluster.startCommand("import", "redis://" + HOST + ":" + port + "/2", "--follow")) {
+                await().atMost(WAIT_TIMEOUT)
+                        .untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
                 source.swapDB(1, 2);
                 source.configSet("min-replicas-to-write", "1000");
                 command.waitForExit().assertFailure("SWAPDB");

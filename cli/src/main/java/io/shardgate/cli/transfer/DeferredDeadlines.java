@@ -20,7 +20,9 @@ record DeferredDeadlines(KeySink cluster, KeySink deadlineFile) implements KeySi
 
     @Override
     public void acceptChange(KeyChange change, long lineNumber) throws IOException {
-        if (change.deadlineMillis() == KeyHead.NO_DEADLINE || change.deadlineMillis() >= OFFSET_MILLIS || KeyWriter.findExceededLimit(change) != null) {
+        if (change.deadlineMillis() == KeyHead.NO_DEADLINE
+                || change.deadlineMillis() >= OFFSET_MILLIS
+                || KeyWriter.findExceededLimit(change) != null) {
             cluster.acceptChange(change, lineNumber);
             return;
         }
@@ -28,8 +30,10 @@ record DeferredDeadlines(KeySink cluster, KeySink deadlineFile) implements KeySi
         long deferredMillis = change.deadlineMillis() + OFFSET_MILLIS;
         cluster.acceptChange(
                 switch (change) {
-                    case KeyChange.StringValue string -> new KeyChange.StringValue(string.key(), string.value(), deferredMillis);
-                    case KeyChange.HashFields hash -> new KeyChange.HashFields(hash.key(), hash.isWhole(), hash.fields(), deferredMillis);
+                    case KeyChange.StringValue string ->
+                        new KeyChange.StringValue(string.key(), string.value(), deferredMillis);
+                    case KeyChange.HashFields hash ->
+                        new KeyChange.HashFields(hash.key(), hash.isWhole(), hash.fields(), deferredMillis);
                     case KeyChange.Deadline _ -> new KeyChange.Deadline(change.key(), deferredMillis);
                     case KeyChange.Deletion _ -> change;
                 },
@@ -52,7 +56,8 @@ record DeferredDeadlines(KeySink cluster, KeySink deadlineFile) implements KeySi
             // A key of an unknown pool gets an error here too, and its line was reported.
             List<KeyChange> changes = IntStream.range(0, items.size())
                     .filter(index -> KeyWriter.findKeyError(storedDeadlines.get(index)) == null
-                            && connection.castReply(storedDeadlines.get(index), Long.class) == items.get(index).change().deadlineMillis() + OFFSET_MILLIS)
+                            && connection.castReply(storedDeadlines.get(index), Long.class)
+                                    == items.get(index).change().deadlineMillis() + OFFSET_MILLIS)
                     .mapToObj(index -> items.get(index).change())
                     .toList();
             // The conditions spare a key that a client has persisted meanwhile, and count a repeated entry once.
@@ -60,7 +65,8 @@ record DeferredDeadlines(KeySink cluster, KeySink deadlineFile) implements KeySi
                     .map(change -> createCommand("PEXPIREAT", change.key(), change.deadlineMillis(), "XX", "LT"))
                     .toList());
             for (int index = 0; index < changes.size(); index++) {
-                if (connection.castReply(replies.get(index), Long.class) == 1 && TransferReport.isExpired(changes.get(index))) {
+                if (connection.castReply(replies.get(index), Long.class) == 1
+                        && TransferReport.isExpired(changes.get(index))) {
                     report.recountAsExpired();
                 }
             }

@@ -30,7 +30,11 @@ public final class Export {
                 try (OutputStream output = isStandardOutput(name)
                         ? new FileOutputStream(FileDescriptor.out)
                         : new FileOutputStream(name)) {
-                    new TransferRun(source, new LineSink(output, null, report::addChange), report, new ProgressFile(null))
+                    new TransferRun(
+                                    source,
+                                    new LineSink(output, null, report::addChange),
+                                    report,
+                                    new ProgressFile(null))
                             .transferKeys(null);
                 }
             } else {
@@ -62,7 +66,8 @@ public final class Export {
         Path partialPath = Path.of(path + "." + clusterId + ".partial");
         ProgressFile progressFile = new ProgressFile("export " + partialPath);
         try (LineSink sink = LineSink.openFile(partialPath, report::addChange)) {
-            new TransferRun(source, sink, report, progressFile).transferKeys(sink.resumeFile(progressFile, isRestarting));
+            new TransferRun(source, sink, report, progressFile)
+                    .transferKeys(sink.resumeFile(progressFile, isRestarting));
             progressFile.deleteFile();
             DurableFiles.renameFile(partialPath, path);
         }

@@ -114,7 +114,8 @@ public final class Import implements AutoCloseable {
 
     private void activateDeadlines(Path deadlinePath) throws IOException {
         try (FileSource source = new FileSource(deadlinePath.toString(), report);
-                ClusterSink<DeferredDeadlines.Activator> sink = new ClusterSink<>(cluster, connection -> new DeferredDeadlines.Activator(connection, report))) {
+                ClusterSink<DeferredDeadlines.Activator> sink =
+                        new ClusterSink<>(cluster, connection -> new DeferredDeadlines.Activator(connection, report))) {
             new TransferRun(source, sink, report, new ProgressFile(null)).transferKeys(null);
         }
     }

@@ -93,7 +93,7 @@ final class ProgressFile {
     }
 
     private void disableSaving(IOException e) {
-            hasFailed = true;
-            TransferReport.printNotice("Cannot save the progress, so an interrupted run will repeat its work: " + e);
+        hasFailed = true;
+        TransferReport.printNotice("Cannot save the progress, so an interrupted run will repeat its work: " + e);
     }
 }

@@ -32,7 +32,8 @@ final class ServerSource implements KeySource {
     /** {@code SWAPDB} invalidates no key and no cursor, so only its call count shows it. */
     void checkDatabaseNotSwapped() throws IOException {
         if (!readSwapCount().equals(initialSwapCount)) {
-            throw new IOException("the source has run SWAPDB, or has reset its count; repeat the command with --delete-missing");
+            throw new IOException(
+                    "the source has run SWAPDB, or has reset its count; repeat the command with --delete-missing");
         }
     }
 
@@ -90,7 +91,10 @@ final class ServerSource implements KeySource {
     }
 
     private String readSwapCount() throws IOException {
-        return connection.readInfo("commandstats").getOrDefault("cmdstat_swapdb", "calls=0").split(",", 2)[0];
+        return connection
+                .readInfo("commandstats")
+                .getOrDefault("cmdstat_swapdb", "calls=0")
+                .split(",", 2)[0];
     }
 
     private void readMissingKeys(ServerReader destination, Position start, Listener listener) throws IOException {
