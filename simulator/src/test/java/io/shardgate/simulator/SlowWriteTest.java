@@ -58,7 +58,8 @@ class SlowWriteTest {
                 15 * Durations.MILLISECOND);
         scenario.submitDeposit();
 
-        assertThat(scenario.runCall("save-1", "SET", "save", "x".repeat(8 << 20)).getText())
+        assertThat(scenario.runCall("save-1", "SET", "save", "x".repeat(8 << 20))
+                        .getText())
                 .isEqualTo("OK");
     }
 

@@ -54,7 +54,8 @@ final class ClusterReadiness {
                 for (int groupId = 0; groupId < layout.groupCount(); groupId++) {
                     session.executeCommand(
                             new AdminCommand.AddGroup(ClusterLayout.listMemberIds(groupId), true, true),
-                            AdminResult.GroupAdded.class, cluster::checkStartedProcesses);
+                            AdminResult.GroupAdded.class,
+                            cluster::checkStartedProcesses);
                 }
                 session.executeCommand(
                         new AdminCommand.InitCluster(layout.shardCount(), layout.pools()), AdminResult.Done.class);
