@@ -34,8 +34,8 @@ public final class JvmOptions {
                 // Otherwise reflection uses method handles, and a codec's first uses generate a class for each
                 // component.
                 "-Djdk.reflect.useNativeAccessorOnly=true"));
-        if (role == Role.COORDINATOR) {
-            // A coordinator has no hot code that would repay the optimizing compiler's CPU time.
+        if (role == Role.COORDINATOR && !resources.usesLowPauseCollector()) {
+            // Only a large fleet repays the optimizing compiler's CPU time (journal/coordinator-load.md).
             options.add("-XX:TieredStopAtLevel=1");
         }
         if (role == Role.STORAGE) {
