@@ -151,7 +151,8 @@ public final class Group {
         if (hasUnwrittenCommitFloor && nowMillis >= nextCommitFloorWriteMillis) {
             hasUnwrittenCommitFloor = false;
             // All groups use the same multiples of the interval, so that their records share writes.
-            nextCommitFloorWriteMillis = (nowMillis / COMMIT_FLOOR_WRITE_INTERVAL_MILLIS + 1) * COMMIT_FLOOR_WRITE_INTERVAL_MILLIS;
+            nextCommitFloorWriteMillis =
+                    (nowMillis / COMMIT_FLOOR_WRITE_INTERVAL_MILLIS + 1) * COMMIT_FLOOR_WRITE_INTERVAL_MILLIS;
             writer.putEntry(stored);
         }
     }
