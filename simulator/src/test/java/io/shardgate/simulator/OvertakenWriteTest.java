@@ -7,6 +7,8 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.simulator.runtime.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +35,16 @@ class OvertakenWriteTest {
     @Test
     void runsASlowWriteWhileAnotherFieldKeepsChanging() {
         assertThat(writeDuringUpdates("tick")).isEqualTo("1");
+    }
+
+    @Test
+    void doesNotReturnASlowWriteThatAnotherFieldHasOvertaken() {
+        List<Envelope> refusals = scenario.recordMessages(
+                Scenario.hasType(DataRefusal.class).and(Scenario.hasReceiver(firstRouter)));
+
+        writeDuringUpdates("tick");
+
+        assertThat(refusals).isEmpty();
     }
 
     @Test

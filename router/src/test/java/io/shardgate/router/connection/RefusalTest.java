@@ -54,6 +54,19 @@ class RefusalTest {
         assertThat(reader.takeOutput()).isEqualTo(":16\r\n");
     }
 
+    /** Each of the 16 parts has about 62,500 keys, so the second one reaches the limit of 100,000. */
+    @Test
+    void limitsTheKeysOfOneReadThatAreInFlight() {
+        RouterFixture manyShards = RouterFixture.createWithShardCount(16);
+
+        new RecordingClient(manyShards.router)
+                .sendCommands(IntStream.range(0, 1_000_000)
+                        .mapToObj(Integer::toString)
+                        .collect(Collectors.joining(" ", "EXISTS ", "")));
+
+        assertThat(manyShards.takeRequests().size()).isEqualTo(2);
+    }
+
     @Test
     void countsRefusalsWithoutAShardMap() {
         FakeEnvironment environment = new FakeEnvironment(1);
