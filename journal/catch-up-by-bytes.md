@@ -81,3 +81,28 @@ without a failure and with at most 992, 2,167 and 1,274 in flight. Only its firs
 
 **Not built.** Allocating segments without zeros would save 110 MB/s for each group, but each later sync in such a segment changes metadata. More read threads
 would carry the misses through a saturated disk, at the expense of compactions. A move at 4 KB between separate disks is unmeasured.
+
+## Slow writes before the abort
+
+**The amplification has no simple cause.** Each member writes a logged byte 3.2 times: once to the log, 0.65 times in a flush and 1.5 times in compactions. Six members
+at W = 35 MB/s thus need 670 MB/s without any zeros, before the target gains on the source at all. Unzeroed segments would not make this move converge on 620 MB/s, so they are still not built.
+
+The controllers caused the slow writes. The copy began at 150 MB/s for each member, and the catch-up returned to 3 W at the first tick with fast commits. Both watched only commits, whereas
+most of these writes also wait for a cache miss. `MoveLoadLimit` watches the time from a write's arrival to its reply. It starts the copy at its minimum rate and the catch-up at 1.5 W, pauses
+while writes are slow, and lowers the multiple by 30% for each 200 ms of overload. Below 1, the move waits for a twentieth of its age, and aborts. This replaces the abort after 2 s of slow commits.
+
+Each row is one run of `large-write-moves` on 32 cores. These runs did not alternate, and the disk of the first three reached 1,000 MB/s.
+
+| Build | Result | Slowest write, ms |
+|---|---|---|
+| Before | Still catching up when it was stopped after 70 s; at most 229 operations in each second's sample | Not reported |
+| Pauses from 20 ms | Aborted after 34 s; at most 495 operations in the samples | Not reported |
+| The same | Aborted after 15 s | 35 in the copy, 144 in the catch-up, 1,333 afterwards |
+| Pauses from 10 ms or three times the usual latency, overload from twice that (chosen; verified) | Aborted after 12 s, in the copy; no failure | 79; 19 afterwards; 22 in the control |
+
+`save-moves` still completes: in one verified run, in 9 s and with a slowest write of 27 ms.
+
+**Unexplained.** The write of 1,333 ms came about 6 s after the abort, while commits took 3 ms and the source's tail grew. The guess was the deletion of the target's stores. But
+three files that were truncated at 160 MB/s each, on a volume with `discard`, did not slow direct reads beside them.
+
+On a busy host, with 1,500 writes/s of 16 KB, a first version without the slow start of the copy aborted after 2 s with a slowest write of 164 ms, against 101 ms in the control.
