@@ -47,6 +47,10 @@ The Java client now sends at most four batches before it reads again, records no
 The changes were not separated on a quiet machine. `tools/measure.py` now keeps the routers and the generator off the nodes' core, and gives the generator that heap.
 On 32 cores, two unverified runs of commit 71470006 kept 85% and 108%. The second had a noisy host, and writes that took 590 ms at p99 before the burst; it failed 1,025 operations afterwards.
 
+Two verified pairs then alternated on the six cores, with nodes at half speed, while other jobs shared those cores (load average above 200). Commit 79e956b2 kept 0% twice, and failed
+71,108 and 0 operations after the recovery time. The new code kept 9% and 6%, and failed 0 and 589. **So the goal is missed on cores that other work saturates.** These runs did not record which process
+lacked CPU time; in the earlier ones it was the generator.
+
 **Cost.** A client with a short timeout gets `TRYAGAIN` in a slowdown of a few hundred milliseconds that it would otherwise have waited through. At 60% of the capacity
 on one core, that was 0.2% and 0.3% of the calls in a quiet run's two phases.
 

@@ -268,8 +268,8 @@ The catch-up yields to the players. It slows down while either group's commits t
 nearly stops while they exceed 10 ms on the source or 20 ms on the target, or while a store's compactions are behind. `--catch-up-rate` sets
 a fixed limit instead. If the backlog does not shrink for 20 s, the move aborts and names the shard's write rate.
 
-With writes above 16 MiB/s, an ordinary move pauses under those conditions. It aborts if the source's commits stay slow for 2 s of a pause, because
-its growing log also takes the disk.
+With writes above 16 MiB/s, an ordinary move pauses under those conditions. It also pauses while the source's writes take more than 10 ms and three times
+their usual latency, and [aborts](catch-up-by-bytes.md#slow-writes-before-the-abort) if they take twice that at every rate at which it could catch up.
 
 If the shard's writes keep arriving at more than 80% of the bytes per second that the target imports, the source **throttles** them in steps
 to 60% of that rate. `move status` shows the limit. That helps only against clients that wait for their replies, such as a batch job.
