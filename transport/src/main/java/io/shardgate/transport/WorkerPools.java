@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The threads of the worker lanes and of name resolution. Each starts on first use, and sleeps without spinning. */
 final class WorkerPools {
     private static final int READ_THREAD_COUNT = 8;
+    private static final int BACKGROUND_THREAD_COUNT = 2;
 
     private final String name;
     private final Map<WorkerLane, ExecutorService> lanes = new EnumMap<>(WorkerLane.class);
@@ -45,6 +46,9 @@ final class WorkerPools {
     }
 
     private static int getThreadCount(WorkerLane lane) {
+        if (lane == WorkerLane.BACKGROUND) {
+            return BACKGROUND_THREAD_COUNT;
+        }
         return lane.isSerial() ? 1 : READ_THREAD_COUNT;
     }
 

@@ -15,7 +15,9 @@ public enum WorkerLane {
     /** Encoding, decoding and parsing of large messages. */
     CODEC(true),
     /** Calls to a backup's archive. They may hang, so neither the watchdog nor a shutdown waits for them, and they use no store. */
-    ARCHIVE(false);
+    ARCHIVE(false),
+    /** Reads for which no request waits. They may use only some of the cores. */
+    BACKGROUND(false);
 
     private final boolean isSerial;
 

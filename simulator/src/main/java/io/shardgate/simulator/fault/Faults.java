@@ -154,7 +154,7 @@ final class Faults {
                 SimulatedProcess process = faultyHost.getProcess();
                 if (process != null) {
                     scheduleHeal(process.stallLane(
-                            random.chooseElement(List.copyOf(EnumSet.complementOf(EnumSet.of(WorkerLane.ARCHIVE))))));
+                            random.chooseElement(List.copyOf(EnumSet.complementOf(EnumSet.of(WorkerLane.ARCHIVE, WorkerLane.BACKGROUND))))));
                 }
             }
             case FAIL_FSYNC, FILL_DISK -> {

@@ -43,7 +43,9 @@ final class WorkerLanes {
     }
 
     <T> void submitTask(WorkerLane lane, Callable<T> task, Consumer<T> callback) {
-        Worker worker = lane.isSerial() ? serialWorkers.get(lane.ordinal()) : new Worker(lane);
+        // Cores are not simulated, and a fault that stalls the reads of table files affects both lanes.
+        WorkerLane simulatedLane = lane == WorkerLane.BACKGROUND ? WorkerLane.READ : lane;
+        Worker worker = lane.isSerial() ? serialWorkers.get(lane.ordinal()) : new Worker(simulatedLane);
         worker.addTask(() -> {
             T result = callTask(task);
             worker.scheduleCallback(() -> callback.accept(result));

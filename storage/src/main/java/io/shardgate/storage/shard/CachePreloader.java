@@ -215,7 +215,7 @@ final class CachePreloader {
         byte[] retentionKey = RowTables.createStartKey(RowTables.RETENTION);
         boolean needsRetention = !replica.getRows().cache().isCached(retentionKey);
         view.runTask(
-                WorkerLane.READ,
+                WorkerLane.BACKGROUND,
                 () -> {
                     if (needsRetention) {
                         view.findRecord(retentionKey);
