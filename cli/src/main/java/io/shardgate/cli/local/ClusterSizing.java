@@ -30,8 +30,8 @@ public record ClusterSizing(
     private static final long PREFERRED_SHARE_BYTES = 192 * MEBIBYTE;
     private static final long MAX_AUTOMATIC_SHARE_BYTES = GIBIBYTE;
 
-    /** Beyond this, the optimizing compilers would overload a new cluster; see journal/cold-start.md. */
-    private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 2;
+    /** Beyond this, the optimizing compilers would not finish. Without them, the peak is less than half; see journal/cold-start.md. */
+    private static final int OVERSUBSCRIBED_PROCESSES_PER_CORE = 6;
 
     private static final int MAX_PROCESSES_PER_CORE = 32;
 

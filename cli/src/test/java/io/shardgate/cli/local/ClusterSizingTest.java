@@ -52,13 +52,13 @@ class ClusterSizingTest {
     }
 
     @Test
-    void omitsTheOptimizingCompilerBeyondTwoProcessesPerCore() {
-        Machine fourCores = new Machine(4, 16 * GIBIBYTE, 15 * GIBIBYTE);
-        Machine fiveCores = new Machine(5, 16 * GIBIBYTE, 15 * GIBIBYTE);
+    void omitsTheOptimizingCompilerBeyondSixProcessesPerCore() {
+        Machine oneCore = new Machine(1, 16 * GIBIBYTE, 15 * GIBIBYTE);
+        Machine twoCores = new Machine(2, 16 * GIBIBYTE, 15 * GIBIBYTE);
         assertThat(DEFAULT_LAYOUT.listNodes()).hasSize(10);
-        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fourCores, null).isOversubscribed())
+        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, oneCore, null).isOversubscribed())
                 .isTrue();
-        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, fiveCores, null).isOversubscribed())
+        assertThat(ClusterSizing.computeSizing(DEFAULT_LAYOUT, twoCores, null).isOversubscribed())
                 .isFalse();
     }
 

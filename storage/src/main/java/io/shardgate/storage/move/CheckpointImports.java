@@ -114,7 +114,7 @@ public final class CheckpointImports {
                 ShardReplica replica = data.replicas().findReplica(storeId);
                 if (replica != null) {
                     data.replicas().getLineage().recordOrigin(storeId, running.checkpoint.checkpointId());
-                    data.replicas().preloadShard(replica);
+                    data.replicas().preloadImportedShard(replica, () -> isMoveTarget(storeId));
                 }
                 // The move may have been aborted meanwhile.
                 data.compactor().requestSave();
@@ -133,6 +133,11 @@ public final class CheckpointImports {
         return shard == null
                 || storeId.moveId() > shard.getHighestMoveId()
                 || shard.isInMove(storeId.moveId(), ShardPhase.PREPARING);
+    }
+
+    private boolean isMoveTarget(StoreId storeId) {
+        ShardState shard = data.state().findShard(storeId.shardId());
+        return shard != null && shard.getPhase().isMoveTarget();
     }
 
     private boolean isPresent(StoreId storeId) {

@@ -9,11 +9,13 @@ import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -70,6 +72,8 @@ final class CachePreloader {
     /** In the order of their turns. */
     private final LinkedHashMap<ShardReplica, Backlog> backlogs = new LinkedHashMap<>();
 
+    private final Map<ShardReplica, BooleanSupplier> importChecks = new HashMap<>();
+
     private int runningTaskCount;
     private int playersPerTask = 1;
 
@@ -121,6 +125,17 @@ final class CachePreloader {
 
     void cancelRequests(ShardReplica replica) {
         backlogs.remove(replica);
+        importChecks.remove(replica);
+    }
+
+    void registerImport(ShardReplica replica, BooleanSupplier isImporting) {
+        importChecks.put(replica, isImporting);
+    }
+
+    /** A shard that serves players is loaded at full speed, because its requests miss the cache until then. */
+    private WorkerLane selectLane(ShardReplica replica) {
+        BooleanSupplier isImporting = importChecks.get(replica);
+        return isImporting != null && isImporting.getAsBoolean() ? WorkerLane.BACKGROUND : WorkerLane.READ;
     }
 
     /** The requests of the recovery wait until the node has started. */
@@ -215,7 +230,7 @@ final class CachePreloader {
         byte[] retentionKey = RowTables.createStartKey(RowTables.RETENTION);
         boolean needsRetention = !replica.getRows().cache().isCached(retentionKey);
         view.runTask(
-                WorkerLane.BACKGROUND,
+                selectLane(replica),
                 () -> {
                     if (needsRetention) {
                         view.findRecord(retentionKey);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -226,6 +227,12 @@ public final class ReplicaSet {
     /** Starts to load a copied shard before it takes traffic. Its active players are loaded as their writes are imported. */
     public void preloadShard(ShardReplica replica) {
         preloader.requestShard(replica);
+    }
+
+    /** Like {@link #preloadShard}. The loads are background work while {@code isImporting} is true. */
+    public void preloadImportedShard(ShardReplica replica, BooleanSupplier isImporting) {
+        preloader.registerImport(replica, isImporting);
+        preloadShard(replica);
     }
 
     /** Returns whether a move to this node should wait for more of {@code replica} to be cached. It ends within 10 s. */
