@@ -23,7 +23,8 @@ public final class BackgroundAffinity implements AutoCloseable {
     private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 
     /** Linux truncates a thread's name to 15 characters. */
-    private static final List<String> COPY_PREFIXES = List.of("transfer-", "read-transfer", "write-transfer", "background-");
+    private static final List<String> COPY_PREFIXES =
+            List.of("transfer-", "read-transfer", "write-transfer", "background-");
 
     private static final String COMPACTION_PREFIX = "rocksdb:low";
     /** Above the CPU time that the idle transfer loop takes in one interval. */
@@ -58,7 +59,8 @@ public final class BackgroundAffinity implements AutoCloseable {
                 Thread.sleep(INTERVAL);
                 CoreTimes times = CoreTimes.readTimes();
                 // An operator may change the affinity of a running process.
-                BitSet cores = ThreadAffinity.getAffinity(ProcessHandle.current().pid());
+                BitSet cores =
+                        ThreadAffinity.getAffinity(ProcessHandle.current().pid());
                 updateThreads(cores, times.computeBusyFraction(previousTimes, cores), times.readLoadPerCore());
                 previousTimes = times;
             }
@@ -75,7 +77,8 @@ public final class BackgroundAffinity implements AutoCloseable {
         for (Map.Entry<Long, String> entry : threadNames.entrySet()) {
             if (isCopyThread(entry.getValue())) {
                 String statistics = readThreadFile(entry.getKey(), "schedstat");
-                copyCpuNanos += statistics.isEmpty() ? 0 : Long.parseLong(statistics.split(" ", 2)[0]);
+                copyCpuNanos +=
+                        statistics.isEmpty() ? 0 : Long.parseLong(statistics.split(" ", 2)[0]);
             }
         }
         boolean isCopying = copyCpuNanos - previousCopyCpuNanos >= MIN_COPY_CPU_NANOS;
@@ -102,9 +105,12 @@ public final class BackgroundAffinity implements AutoCloseable {
     private Map<Long, String> readThreadNames() throws IOException {
         List<Long> threadIds;
         try (Stream<Path> paths = Files.list(TASK_DIRECTORY)) {
-            threadIds = paths.map(path -> Long.valueOf(String.valueOf(path.getFileName()))).toList();
+            threadIds = paths.map(path -> Long.valueOf(String.valueOf(path.getFileName())))
+                    .toList();
         }
-        if (areNamesFinal && threadIds.size() == threadNames.size() && threadNames.keySet().containsAll(threadIds)) {
+        if (areNamesFinal
+                && threadIds.size() == threadNames.size()
+                && threadNames.keySet().containsAll(threadIds)) {
             return threadNames;
         }
         Map<Long, String> names = new HashMap<>();

@@ -17,13 +17,16 @@ final class ConfinementPolicy {
     static BitSet selectCores(BitSet cores) {
         int coreCount = cores.cardinality();
         BitSet selectedCores = new BitSet();
-        cores.stream().skip(coreCount - Math.ceilDiv(coreCount, CORES_PER_BACKGROUND_CORE)).forEach(selectedCores::set);
+        cores.stream()
+                .skip(coreCount - Math.ceilDiv(coreCount, CORES_PER_BACKGROUND_CORE))
+                .forEach(selectedCores::set);
         return selectedCores;
     }
 
     /** Returns whether the threads are confined in the next interval. The parameters describe the last one. */
     boolean updateConfinement(double busyFraction, double loadPerCore, boolean isCopying) {
-        isConfined = busyFraction >= MIN_BUSY_FRACTION && loadPerCore <= MAX_LOAD_PER_CORE && (isConfined || !isCopying);
+        isConfined =
+                busyFraction >= MIN_BUSY_FRACTION && loadPerCore <= MAX_LOAD_PER_CORE && (isConfined || !isCopying);
         return isConfined;
     }
 }

@@ -22,8 +22,15 @@ record CoreTimes(Map<Integer, Ticks> ticksByCore) {
         for (String line : lines) {
             if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
                 // The fields are: core number, user, nice, system, idle, iowait, irq, softirq, steal.
-                long[] fields = Arrays.stream(line.substring("cpu".length()).split(" ", -1)).limit(9).mapToLong(Long::parseLong).toArray();
-                ticksByCore.put((int) fields[0], new Ticks(fields[4] + fields[5], Arrays.stream(fields).skip(1).sum()));
+                long[] fields = Arrays.stream(line.substring("cpu".length()).split(" ", -1))
+                        .limit(9)
+                        .mapToLong(Long::parseLong)
+                        .toArray();
+                ticksByCore.put(
+                        (int) fields[0],
+                        new Ticks(
+                                fields[4] + fields[5],
+                                Arrays.stream(fields).skip(1).sum()));
             }
         }
         return new CoreTimes(ticksByCore);
@@ -46,6 +53,7 @@ record CoreTimes(Map<Integer, Ticks> ticksByCore) {
 
     /** Returns the host's load average of the last minute, divided by its core count. */
     double readLoadPerCore() throws IOException {
-        return Double.parseDouble(Files.readString(Path.of("/proc/loadavg")).split(" ", 2)[0]) / Math.max(1, ticksByCore.size());
+        return Double.parseDouble(Files.readString(Path.of("/proc/loadavg")).split(" ", 2)[0])
+                / Math.max(1, ticksByCore.size());
     }
 }

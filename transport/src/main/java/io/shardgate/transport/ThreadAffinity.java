@@ -34,7 +34,8 @@ final class ThreadAffinity {
 
     private static BitSet callFunction(MethodHandle function, long threadId, BitSet cores) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES).copyFrom(MemorySegment.ofArray(cores.toByteArray()));
+            MemorySegment mask =
+                    arena.allocate(MASK_BYTES, Long.BYTES).copyFrom(MemorySegment.ofArray(cores.toByteArray()));
             int result = (int) function.invokeExact((int) threadId, MASK_BYTES, mask);
             return result == 0 ? BitSet.valueOf(mask.toArray(JAVA_BYTE)) : new BitSet();
         } catch (Throwable e) {
@@ -45,6 +46,8 @@ final class ThreadAffinity {
     @SuppressWarnings("restricted")
     private static MethodHandle linkFunction(String name) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
     }
 }

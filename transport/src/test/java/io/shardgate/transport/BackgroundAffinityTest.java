@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -42,7 +42,8 @@ class BackgroundAffinityTest {
 
     @Test
     void utilizationCoversOnlyTheGivenCores() {
-        CoreTimes start = CoreTimes.parseTimes(List.of("cpu  9 9", "cpu0 0 0 0 0 0 0 0 0 0 0", "cpu1 5 0 0 5 0 0 0 0 0 0", "intr 1"));
+        CoreTimes start = CoreTimes.parseTimes(
+                List.of("cpu  9 9", "cpu0 0 0 0 0 0 0 0 0 0 0", "cpu1 5 0 0 5 0 0 0 0 0 0", "intr 1"));
         CoreTimes end = CoreTimes.parseTimes(List.of("cpu0 100 0 0 0 0 0 0 0 0 0", "cpu1 25 0 5 70 10 0 0 0 0 0"));
         assertThat(end.computeBusyFraction(start, createCores(0b10))).isEqualTo(0.25);
     }
@@ -52,18 +53,22 @@ class BackgroundAffinityTest {
     void onlyBackgroundThreadsAreConfinedAndLaterReleased() throws Exception {
         BitSet cores = ThreadAffinity.getAffinity(0);
         BackgroundAffinity affinity = new BackgroundAffinity();
-        try (ExecutorService pool = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("background-test").factory())) {
-            long threadId = Long.parseLong(pool.submit(() -> String.valueOf(Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName())).get());
+        try (ExecutorService pool = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("background-test").factory())) {
+            long threadId = Long.parseLong(pool.submit(() -> String.valueOf(
+                            Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName()))
+                    .get());
             // The first interval includes all earlier CPU time of the threads, which can count as a copy.
             affinity.updateThreads(cores, 0, 0);
             assertThat(new Deadline(Duration.ofSeconds(60)).waitUntil(() -> {
-                try {
-                    affinity.updateThreads(cores, 1, 1);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-                return ThreadAffinity.getAffinity(threadId).equals(ConfinementPolicy.selectCores(cores));
-            })).isTrue();
+                        try {
+                            affinity.updateThreads(cores, 1, 1);
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                        return ThreadAffinity.getAffinity(threadId).equals(ConfinementPolicy.selectCores(cores));
+                    }))
+                    .isTrue();
             assertThat(ThreadAffinity.getAffinity(0)).isEqualTo(cores);
 
             affinity.updateThreads(cores, 0, 0);

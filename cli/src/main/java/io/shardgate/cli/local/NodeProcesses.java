@@ -71,7 +71,8 @@ final class NodeProcesses {
                 markerPrefix + node.id()));
         if (configuration.sizing().isOversubscribed()) {
             command.add("-XX:TieredStopAtLevel=1");
-        } else if (configuration.layout().listNodes().size() > Runtime.getRuntime().availableProcessors()) {
+        } else if (configuration.layout().listNodes().size()
+                > Runtime.getRuntime().availableProcessors()) {
             // Halves the compilers' CPU time for about 6% of the peak; see journal/background-affinity.md.
             Collections.addAll(command, "-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000");
         }
