@@ -2,13 +2,13 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,8 +39,8 @@ class OvertakenWriteTest {
 
     @Test
     void doesNotReturnASlowWriteThatAnotherFieldHasOvertaken() {
-        List<Envelope> refusals = scenario.recordMessages(
-                Scenario.hasType(DataRefusal.class).and(Scenario.hasReceiver(firstRouter)));
+        List<Envelope> refusals =
+                scenario.recordMessages(Scenario.hasType(DataRefusal.class).and(Scenario.hasReceiver(firstRouter)));
 
         writeDuringUpdates("tick");
 
