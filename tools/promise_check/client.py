@@ -18,6 +18,8 @@ from .history import Attempt, Kind, RunSettings
 from .resp import NO_SEQUENCE, Command, ErrorReply, Router
 
 CONTENT_HASH_COMMANDS = ("HGETALL", "HLEN", "KEYVERSION")
+FOLDED_KIND_SHIFT = 56
+FOLDED_KINDS = (0x50, 0x51)
 
 
 @dataclass
@@ -206,6 +208,7 @@ class RecordingClient:
         if session and session.is_multiplexed:
             shard = self.settings.get_shard(attempt.player)
             entry = session.entries.get(shard, NO_SEQUENCE)
+            attempt.has_folded_entry = entry >> FOLDED_KIND_SHIFT in FOLDED_KINDS
             sequence, reply = await router.execute_call([entry, int(is_fresh), attempt.request_id, *command])
             if sequence != NO_SEQUENCE:
                 session.entries[shard] = max(sequence, session.entries.get(shard, NO_SEQUENCE))

@@ -78,6 +78,8 @@ class Attempt:
     expected_digest: str = ""
     is_large: bool = False
     is_multiplexed: bool = False
+    # True if CALL sent a folded entry, which a client without the option SPLITS receives from a split shard.
+    has_folded_entry: bool = False
     # True for a plain write without a guard, so that only a fault can keep it out of the ledger.
     is_unconditional: bool = False
     # Ledger: write_id to application count. Key scan: player to occurrence count. Trades: trader to position.

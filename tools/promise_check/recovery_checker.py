@@ -41,9 +41,12 @@ class RecoveryChecker:
             is_from_other_cluster = not read.is_multiplexed and any(
                 write.end_time < item.end_time < read.end_time for item in self.restores
             )
+            is_folded_before_recovery = read.has_folded_entry and any(
+                write.start_time < item.end_time and item.start_time < read.end_time for item in self.losses
+            )
             if status not in ("OK", "BADTOKEN", "TRYAGAIN", "CLUSTERDOWN", "DISCONNECTED"):
                 yield Violation("unexpected reply", [read])
-            elif status == "BADTOKEN" and not loss and not is_from_other_cluster:
+            elif status == "BADTOKEN" and not (loss or is_from_other_cluster or is_folded_before_recovery):
                 yield Violation("valid token refused", [write, read])
             elif status == "OK" and (is_from_other_cluster or (loss and read.start_time > loss.end_time)):
                 yield Violation("invalid token accepted", [write, read, *([loss] if loss else self.restores)])

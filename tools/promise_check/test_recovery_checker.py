@@ -53,6 +53,11 @@ class RecoveryCheckerTest(unittest.TestCase):
         read = create_attempt("read", 7, session="w1", outcome="BADTOKEN")
         self.assertEqual({"valid token refused"}, list_violated_rules([*create_valid_history().values(), read]))
 
+    def test_accepts_the_refusal_of_a_folded_entry_only_from_before_the_recovery(self) -> None:
+        for session, expected_rules in (("w1", set()), ("w2", {"valid token refused"})):
+            read = create_attempt("read", 7, session=session, outcome="BADTOKEN", has_folded_entry=True)
+            self.assertEqual(expected_rules, list_violated_rules([*create_valid_history().values(), read]))
+
     def test_requires_the_refusal_of_every_token_from_before_a_restore(self) -> None:
         attempts = [*create_valid_history().values(), create_attempt("restore", 5, player="", end_time=5)]
         refused_read = create_attempt("read", 7, session="w1", outcome="BADTOKEN")
