@@ -6,6 +6,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
@@ -72,6 +73,24 @@ class ShardConflictTest extends AbandonedHistoryFixture {
 
         rebuildCoordinatorsWithout(laterHosts);
         assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    /** The routers' refusal is only an optimization, so the members must stop the shard themselves. */
+    @Test
+    void membersKeepTheShardStoppedThroughAnElectionWithoutOutageNotices() {
+        cluster.getNetwork().dropMessages(Scenario.hasType(OutageNotice.class));
+        List<StorageHost> laterHosts = createSecondOwner();
+        rebuildCoordinatorsWithout(List.of());
+        assertConflict();
+
+        // Only the group in the shard map reports to the next coordinator.
+        boolean isMappedToLaterGroup = cluster.fetchStatus().shards().getFirst().groupId() != 0;
+        (isMappedToLaterGroup ? cluster.getGroupHosts(0) : laterHosts).forEach(Host::killProcess);
+        cluster.getCoordinators().forEach(Host::killProcess);
+        cluster.getCoordinators().forEach(Host::startProcess);
+        runForSeconds(10);
+
+        assertShardIsStopped();
     }
 
     @Test
