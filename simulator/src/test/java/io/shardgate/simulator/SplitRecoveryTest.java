@@ -9,6 +9,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -106,12 +107,8 @@ class SplitRecoveryTest extends SplitFixture {
 
     @Test
     void cloneThatIsAheadOfTheSavedStateReplacesItsLostParent() {
-        Predicate<Envelope> isSwitchRequest =
-                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
         incrementKey("NEW", UPPER_KEY);
-        scenario.network.dropMessages(isSwitchRequest);
-        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
-        scenario.runUntilSent(isSwitchRequest);
+        prepareSplit(0);
         String token = incrementKey("NEW", UPPER_KEY);
 
         survivor.cutPower();
@@ -134,6 +131,26 @@ class SplitRecoveryTest extends SplitFixture {
     }
 
     @Test
+    void cloneReplacesALostParentThatTheSavedStateLacks() {
+        incrementKey("NEW", UPPER_KEY);
+        scenario.runForMillis(2_000);
+        DiskImage oldImage = survivor.getImage().createCopy();
+        scenario.completeSplit(0);
+        prepareSplit(UPPER_ID);
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.runForMillis(100);
+        copyLogTo(oldImage);
+        StoreId cloneId = new StoreId(ShardIds.getChildId(UPPER_ID, 0), 0);
+        List.of(cloneId, new StoreId(LOWER_ID, 0)).forEach(storeId -> oldImage.restoreStore(survivor.getImage(), storeId));
+        oldImage.deleteStore(new StoreId(0, 0));
+
+        survivor.replaceImage(oldImage);
+        recoverFrom(survivor, () -> {});
+
+        assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("2");
+    }
+
+    @Test
     void childContinuesFromAStoreThatTheLogCompletesBeforeItsHandoff() {
         incrementKey("NEW", UPPER_KEY);
         scenario.runForMillis(2_000);
@@ -143,9 +160,7 @@ class SplitRecoveryTest extends SplitFixture {
         scenario.runUntilSent(hasType(ControlEntry.MoveOutEnd.class));
         long endIndex = scenario.getPrimary(0).getStatus().lastIndex();
         scenario.runUntil(() -> survivor.getImage().getLastLogIndex() >= endIndex);
-        while (oldImage.getLastLogIndex() < survivor.getImage().getLastLogIndex()) {
-            oldImage.appendLogEntry(survivor.getImage().findLogEntry(oldImage.getLastLogIndex() + 1));
-        }
+        copyLogTo(oldImage);
         scenario.runForMillis(5_000);
         scenario.completeMove(0, 0);
         scenario.completeSplit(0);
@@ -156,6 +171,21 @@ class SplitRecoveryTest extends SplitFixture {
         runRecovery(new AdminCommand.RecoverGroup(0));
 
         assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("2");
+    }
+
+    /** Every member clones the store, and the primary never logs the split. */
+    private void prepareSplit(int shardId) {
+        Predicate<Envelope> isSwitchRequest =
+                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
+        scenario.network.dropMessages(isSwitchRequest);
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(shardId), 0, _ -> {});
+        scenario.runUntilSent(isSwitchRequest);
+    }
+
+    private void copyLogTo(DiskImage oldImage) {
+        while (oldImage.getLastLogIndex() < survivor.getImage().getLastLogIndex()) {
+            oldImage.appendLogEntry(survivor.getImage().findLogEntry(oldImage.getLastLogIndex() + 1));
+        }
     }
 
     /** The survivor prepares the split, and then receives neither the writes of {@code lostWrites} nor any later entry. */

@@ -115,7 +115,9 @@ final class StoreExports {
                         || (data.state().getChildStores().isCopyOfParent(other, reportedSequence)
                                 && ShardIds.containsShard(
                                         ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
-                .max(Comparator.comparingLong(ShardReplica::getCommittedSequence))
+                // If the reported copy is an ancestor's store, its sibling can have the same sequence with other writes.
+                .max(Comparator.comparingLong(ShardReplica::getCommittedSequence)
+                        .thenComparing(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)))
                 .orElse(null);
     }
 

@@ -60,13 +60,18 @@ public final class ChildStores {
     public boolean isCopyOfParent(ShardReplica replica, long loggedSequence) {
         if (replica.isOutdatedClone()) {
             return true;
+        } else if (!replica.getStoreId().isClone()) {
+            return false;
         }
-        ShardState parent = replica.getStoreId().isClone()
-                ? state.findShard(ShardIds.getParentId(replica.getStoreId().shardId()))
-                : null;
-        return parent != null
-                && parent.getPhase().hasStore()
-                && replica.getCommittedSequence() <= Math.max(parent.getSequence(), loggedSequence)
+        int childId = replica.getStoreId().shardId();
+        ShardState parent = state.findShard(ShardIds.getParentId(childId));
+        if (parent == null || !parent.getPhase().hasStore()) {
+            // The split or move that has brought the parent may have yet to take effect again.
+            return loggedSequence > 0
+                    && replica.getCommittedSequence() <= loggedSequence
+                    && state.findShard(childId) == null;
+        }
+        return replica.getCommittedSequence() <= Math.max(parent.getSequence(), loggedSequence)
                 && !parent.isSequenceSkipped(replica.getCommittedSequence());
     }
 
