@@ -141,7 +141,8 @@ class SplitRecoveryTest extends SplitFixture {
         scenario.runForMillis(100);
         copyLogTo(oldImage);
         StoreId cloneId = new StoreId(ShardIds.getChildId(UPPER_ID, 0), 0);
-        List.of(cloneId, new StoreId(LOWER_ID, 0)).forEach(storeId -> oldImage.restoreStore(survivor.getImage(), storeId));
+        List.of(cloneId, new StoreId(LOWER_ID, 0))
+                .forEach(storeId -> oldImage.restoreStore(survivor.getImage(), storeId));
         oldImage.deleteStore(new StoreId(0, 0));
 
         survivor.replaceImage(oldImage);

@@ -201,7 +201,11 @@ final class HoldingsReporter {
                 && data.state().findShardOf(storeId) == null
                 && data.state().getCommitIndex() > 0;
         ShardState parent = isClone ? projection.findShard(ShardIds.getParentId(storeId.shardId())) : null;
-        long parentSequence = parent != null && parent.getPhase().hasStore() && !parent.isSequenceSkipped(replica.getCommittedSequence()) ? parent.getSequence() : 0;
+        long parentSequence = parent != null
+                        && parent.getPhase().hasStore()
+                        && !parent.isSequenceSkipped(replica.getCommittedSequence())
+                ? parent.getSequence()
+                : 0;
         if (data.state().getChildStores().isCopyOfParent(replica, parentSequence)) {
             return new StoreView(
                     ShardIds.getParentId(storeId.shardId()),

@@ -115,9 +115,11 @@ final class StoreExports {
                         || (data.state().getChildStores().isCopyOfParent(other, reportedSequence)
                                 && ShardIds.containsShard(
                                         ShardIds.getParentId(other.getStoreId().shardId()), request.shardId())))
-                // If the reported copy is an ancestor's store, its sibling can have the same sequence with other writes.
+                // If the reported copy is an ancestor's store, its sibling can have the same sequence with other
+                // writes.
                 .max(Comparator.comparingLong(ShardReplica::getCommittedSequence)
-                        .thenComparing(other -> ShardIds.containsShard(other.getStoreId().shardId(), parentId)))
+                        .thenComparing(other ->
+                                ShardIds.containsShard(other.getStoreId().shardId(), parentId)))
                 .orElse(null);
     }
 
