@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestKeys;
+import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.idempotency.RetentionState;
 import io.shardgate.commands.idempotency.Uuid;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.RespWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -146,6 +148,19 @@ class RequestIdTest {
 
         assertThat(sendWrite(requestId, "INCR k")).startsWith("-REQIDEXPIRED ");
         assertThat(sendWrite(requestId, "DECR k")).startsWith("-REQIDEXPIRED ");
+    }
+
+    /** Formats 2 and 3 store the refusal of an expired ID, with the digest of the refused command, in place of the ID's result. */
+    @Test
+    void storedRefusalAnswersEveryCommandWithItsId() {
+        String requestId = createUuid(START_MILLIS, 1);
+        String errorText = RequestIds.EXPIRED_ERROR_PREFIX + "not executed now";
+        assertThat(sendWrite(requestId, "DECR k")).isEqualTo(":-1");
+        replaceFirstExpiringRecord("k", new RequestRecord(INCREMENT_DIGEST, 2, RespWriter.encodeError(errorText)));
+
+        assertThat(sendWrite(requestId, "DECR k")).isEqualTo("-" + errorText);
+        assertThat(sendWrite(requestId, "INCR k")).isEqualTo("-" + errorText);
+        assertThat(shard.sequence).isEqualTo(1);
     }
 
     @Test
@@ -332,6 +347,11 @@ class RequestIdTest {
         jumpingShard.timeMillis = START_MILLIS + 1_000 * RETENTION_MILLIS;
         jumpingShard.expireRequestIds();
         assertThat(jumpingShard.countRows("A")).isEqualTo(isDiscardDelayed ? recordedIndexes.size() : 0);
+    }
+
+    private void replaceFirstExpiringRecord(String hashTag, RequestRecord record) {
+        byte[] key = shard.rows.ceilingKey(RowTables.createStartKey(RowTables.EXPIRING_REQUESTS));
+        shard.rows.put(key, record.encodeRow(key, hashTag.getBytes(ISO_8859_1)));
     }
 
     private void storeFormat1Retention(long watermarkMillis, long discardedMillis) {

@@ -126,18 +126,30 @@ class AbandonedWriteTest {
 
     @Test
     void dropsALargeWriteThatWaitedOnThePrimaryWhileNothingCommitted() {
-        Fault commitDelay = scenario.network.holdMessages(Scenario.hasType(Ack.class));
-        String largeValue = "x".repeat(40_000);
-        for (int index = 0; index < 70; index++) {
-            RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "save-" + index, largeValue), _ -> {});
-        }
-        scenario.runForMillis(10);
-        connection.sendCommand(List.of("HSET", "inventory", "sword", "1", "log", largeValue), replies::add);
+        Fault commitDelay = startWriteBehindUncommittedWrites();
         scenario.runForMillis(500);
         connection.closeConnection();
         scenario.runForMillis(20);
         commitDelay.endFault();
         assertThat(readSettledValue()).isEqualTo("0");
+    }
+
+    /** The router is paused, so the primary does not learn of the close, and only the write's idle time shows the stall. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void runsAWriteThatWaitedOnThePrimaryWhileItsRouterWasPausedOnlyForAConnectedClient(
+            boolean isClosed, String expectedValue) {
+        Fault commitDelay = startWriteBehindUncommittedWrites();
+        scenario.runForMillis(100);
+        firstRouter.setPaused(true);
+        if (isClosed) {
+            connection.closeConnection();
+        }
+        scenario.runForMillis(420);
+        commitDelay.endFault();
+        scenario.runForMillis(200);
+        firstRouter.setPaused(false);
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
     }
 
     @ParameterizedTest
@@ -338,6 +350,17 @@ class AbandonedWriteTest {
         Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
         connection.sendCommand(List.of("HSET", "inventory", "sword", "1", "log", "x".repeat(600_000)), replies::add);
         return stall;
+    }
+
+    private Fault startWriteBehindUncommittedWrites() {
+        Fault commitDelay = scenario.network.holdMessages(Scenario.hasType(Ack.class));
+        String largeValue = "x".repeat(40_000);
+        for (int index = 0; index < 70; index++) {
+            RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "save-" + index, largeValue), _ -> {});
+        }
+        scenario.runForMillis(10);
+        connection.sendCommand(List.of("HSET", "inventory", "sword", "1", "log", largeValue), replies::add);
+        return commitDelay;
     }
 
     private void sendWrite() {

@@ -89,6 +89,24 @@ class StalledConnectionTest {
         assertThat(fixture.takeRequests()).hasSize(isCloseBehindInput ? 0 : 1);
     }
 
+    /** The input is never paused, so only its rate shows that the client may have queued more. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsInputThatIsStillArrivingBeforeSendingPlainWrite(boolean isCloseBehindInput) {
+        client.sendCommands("SET b first", "SET b second");
+        var stalledRequest = fixture.takeOnlyRequest();
+        receiveIncompleteRequestForMillis(550);
+        fixture.sendReply(stalledRequest, OK, 1);
+        receiveIncompleteRequestForMillis(100);
+        assertThat(fixture.takeRequests()).as("the writes while input arrives").isEmpty();
+
+        if (isCloseBehindInput) {
+            client.connection.handleClientShutdown();
+        }
+        fixture.environment.advanceMillis(120);
+        assertThat(fixture.takeRequests()).hasSize(isCloseBehindInput ? 0 : 1);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"SET b ", "MULTIPLEX,CALL 1 -1 0  SET b "})
     void dropsPlainWriteThatWaitedForCongestedConnection(String commands) {
@@ -230,6 +248,14 @@ class StalledConnectionTest {
         closeAfterMillis(2_000);
 
         assertThat(fixture.takeRequests()).as("the writes ahead of the close").isEmpty();
+    }
+
+    private void receiveIncompleteRequestForMillis(long durationMillis) {
+        client.hasIncompleteRequest = true;
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+            client.receivedCount += 16 << 10;
+            fixture.environment.advanceMillis(10);
+        }
     }
 
     private void closeAfterMillis(long delayMillis) {
