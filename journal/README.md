@@ -28,7 +28,6 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 
 - [Transactions on several slots](transactions.md)
 - [Key expiry](key-expiry.md)
-- [Import and export](import-and-export.md)
 - [Erasure of a hash tag](tag-erasure.md)
 - [The time of a command](command-time-and-memory.md)
 
@@ -74,13 +73,12 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Moves of real players with the record cache](real-player-moves.md)
 - [Moves against control windows](control-windows.md)
 - [When a member may delete a store that it no longer uses](unused-stores.md)
+- [A move on a busy host: an eighth of the cores](background-affinity.md)
 
 ## Growth and placement
 
 - [Online splits: implementation decisions](split-implementation.md)
 - [Balancer](balancer.md)
-- [Growth by load](growth-by-load.md)
-- [The coordinator at 1,200 nodes](coordinator-load.md)
 - [Scaling to the fleet](fleet.md)
 - [Fleet simulation](fleet-simulation.md)
 - [The cost of a group's history](cost-of-history.md)
@@ -88,6 +86,8 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Adding a pool without hiding a key](pool-catalog.md)
 - [Shards that follow a region](regions.md)
 - [Zones and spares](zones-and-spares.md)
+- [Growth by load](growth-by-load.md)
+- [The coordinator at 1,200 nodes](coordinator-load.md)
 
 ## Repair and forced recovery
 
@@ -106,6 +106,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Continuous backup](continuous-backup.md)
 - [A restore is complete or refused, and is a new cluster](restore-as-a-new-cluster.md)
 - [Restore from an archive](restore-from-an-archive.md)
+- [Import and export](import-and-export.md)
 
 ## Storage, disk space and memory
 
@@ -138,15 +139,15 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Admission control](overload.md)
 - [Lag spike and overload](lag-spike.md)
 - [Resends must not multiply work](duplicate-requests.md)
-- [Admission by queue delay](queue-delay.md)
 - [Large writes beside small requests](large-writes.md)
 - [Large requests](wide-workloads.md)
 - [A workload of real players](real-player-workload.md)
 - [Tuning the peers](peers.md)
 - [Performance goals, and earlier runs](performance-runs.md)
 - [Scenario and fleet runs of release 0.1.0](runs-of-0.1.0.md)
-- [The arrangement of the manual](manual.md)
 - [Tuning constants](tuning-constants.md)
+- [Runs of release 0.2.0](runs-of-0.2.0.md)
+- [Admission by queue delay](queue-delay.md)
 
 ## Deployment and security
 
@@ -155,7 +156,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [What the code assumes about its libraries](library-assumptions.md)
 - [Finding hot keys, large keys and slow requests](diagnosis.md)
 
-## Tests
+## Tests and manual
 
 - [Simulator](simulator.md)
 - [Fault tests on real processes](fault-tests.md)
@@ -165,3 +166,4 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Injected link faults](link-faults.md)
 - [The layers of bench, and the content of the archive](bench-layers-and-archive.md)
 - [The simulator seeds that failed at release 0.2.0](failed-seeds-of-0.2.0.md)
+- [The arrangement of the manual](manual.md)

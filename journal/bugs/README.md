@@ -17,8 +17,10 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A connection that closed during its migration was never released](close-during-migration.md)
 - [Writes that a close leaves in the client's kernel](close-with-unsent-writes.md)
 - [A closed connection with unsent fragments stayed counted](closed-connection-with-fragments.md)
+- [`cluster up` waited three minutes for a killed node](cluster-up-reused-pid.md)
 - [A restarted router answered with errors](commands-before-the-first-map.md)
 - [The delayed rest of a pipeline](delayed-rest-of-pipeline.md)
+- [A child kept its sibling's decisions](discarded-trim.md)
 - [New processes answered with errors without any fault](errors-in-new-processes.md)
 - [One failed group filled a multiplexed connection](failed-group-fills-a-connection.md)
 - [A held write started after its deadline](held-write-deadline.md)
@@ -60,6 +62,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [An MGET of a million keys never succeeded](read-of-a-million-keys.md)
 - [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
 - [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
+- [A trade hid a lost write from its session](trade-hides-lost-write.md)
 - [A watch ignored a restart skip](watch-across-restart-skip.md)
 - [`WATCH` of a hash that one transaction creates and empties](watch-of-a-created-and-emptied-hash.md)
 
@@ -267,5 +270,4 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The simulator excused disputes and refusals that no fault justified](simulator-excused-disputes-and-full-volumes.md)
 - [A check required a log that a snapshot had replaced](snapshot-during-loss-of-two-disks.md)
 - [Several fault tests had become weaker](stricter-exclusion-checks.md)
-- [`cluster up` waited three minutes for a killed node](cluster-up-reused-pid.md)
 - [`IoErrorTest` failed on a loaded machine](untraced-reserve.md)
