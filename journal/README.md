@@ -69,6 +69,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Moves of shards whose writes carry kilobytes](catch-up-by-bytes.md)
 - [The pace of the catch-up, and distant moves](paced-import.md)
 - [One budget for background work: built, and not kept](background-budget.md)
+- [A move on a busy host: an eighth of the cores](background-affinity.md)
 - [The slowest write of a small move, and of a cluster's first moves](first-move.md)
 - [The move of a large shard](large-move.md)
 - [Moves of real players with the record cache](real-player-moves.md)
@@ -145,6 +146,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Tuning the peers](peers.md)
 - [Performance goals, and earlier runs](performance-runs.md)
 - [Scenario and fleet runs of release 0.1.0](runs-of-0.1.0.md)
+- [Runs of release 0.2.0](runs-of-0.2.0.md)
 - [The arrangement of the manual](manual.md)
 - [Tuning constants](tuning-constants.md)
 

@@ -47,3 +47,13 @@ It also lowered a saturated cluster's rate on 4 cores from 159,000 to 95,000 ope
 - It does so only if the cores were 40% busy before the copy, so a move on an idle host is unchanged. It also ends above a load average of 2.5 for each core, where no core can be kept free.
 - The preload of a shard that serves players stays on the read lane.
 - Only local clusters with more processes than cores limit inlining. One saturated run did 149,000 operations/s with it and C2 at `SCHED_IDLE`, against 159,000; an earlier one lost 12%.
+
+## Result, and the measured limit
+
+In [three verified runs](../docs/performance.md#a-moving-hot-shard), the slowest write took 53, 72 and 40 ms, against 205, 79 and 93 ms on 0.2.0. The ratio of the medians is 0.57, or 0.72 against all
+seven runs of 0.2.0. **The aims of 0.5, and of a p99 within 1.5 times the control's, are missed**: that ratio is 3.7 to 5.0. The control's slowest write rose from 14 to 17 ms to 17 to 26 ms, perhaps because of the inlining limits.
+
+In the copy, the loops' wait for a core fell from 1.7 to 0.8 s per second. In the catch-up it only fell from 2.3 to between 1.3 and 1.8, because the host still uses 6.6 to 7.1 cores. Of those, 4.3 are loops, log and apply threads,
+router and generator: the target group replays the writes at three times their rate, beside the source. No thread policy removes that. A lower minimum catch-up rate on a busy host is the next thing to try.
+
+Small moves on 32 idle cores take 0.44 to 0.48 s, against 0.36 to 0.37 s on 0.2.0. That load is far below the threshold of the confinement; the cause was not traced. A large move on an idle host was not timed.

@@ -216,3 +216,21 @@ history passed `verify`. The round trip was 2 ms or more, and the machines' spee
 
 A group with one dead member takes no writes while its primary restarts. That whole gap was 5.4 to 9.8 s, including 1 s between
 the kill and the start.
+
+## Import
+
+This is of a build between the releases.
+`shardgate import` of 4,000 exported players, 1.2 GB, into one group that shares four cores of an overloaded host with it: 33, 28 and 21 MB/s, in 320 MB of memory.
+Between those runs, the bulk load of `bench real-players` on 0.2.0 reached 37, 29 and 25 MB/s. The servers' CPU limits both. A million keys of 110 bytes took 48 s.
+
+## `peers/compare` on a build between the releases
+
+Three verified runs of 2349b34c on an idle 32-core machine. Valkey and MongoDB ran in turn with them, but together exceeded the harness's timeout of 230 s each time, so there is no comparison.
+
+| | Java client | Unpipelined |
+|---|---|---|
+| Operations per core-second at saturation | 35,700, 37,700, 34,900 | 9,800, 8,000, 9,900 |
+| Read p99 at 4,000 operations/s, ms | 3.9, 4.0, 3.9 | 4.5, 4.5, 4.8 |
+| Write p99, ms | 5.6, 6.0, 5.6 | 6.2, 5.9, 6.7 |
+| Slowest write in three moves of 50 MB, ms | 27, 22, 20 | |
+| Write outage after `kill -9`, ms | 146, 128, 121 | |
