@@ -114,7 +114,8 @@ final class CoordinatorLoad {
         Process elected = coordinatorsById.get(fetchStatus().coordinatorId());
         System.out.println("Process ID of the elected coordinator: " + elected.pid());
         Thread.sleep(PHASE_DURATION.multipliedBy(2));
-        for (int round = 0; round < 3; round++) {
+        // The first rounds include the routers' first maps and the compiler's work.
+        for (int round = 0; round < 8; round++) {
             Duration startCpu = elected.info().totalCpuDuration().orElseThrow();
             Thread.sleep(PHASE_DURATION);
             System.out.printf(
