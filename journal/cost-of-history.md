@@ -20,8 +20,12 @@ a report may still change the map or end a move, the coordinator does not advanc
 | Ticks skip former shards; reports are complete | 3,000 | 9.00 | 1.94 | 1.67 |
 | Reports omit former shards (8 groups, 64 shards) | 500 | 1.31 | | |
 | They also omit the last move of a shard that has returned | 5,000 | 1.02 | 1.27 | 1.28 |
+| The same, run again | 3,000 | 1.02 | 1.34 | 1.22 |
+| The coordinator's rounds skip the 512 ended moves; it also has the changes of [its own entry](coordinator-load.md) | 3,000 | 1.02 | 1.15 | 1.21 |
+| The same | 100,000 | 1.05 | 1.17 | 1.49 |
 
-The last run had a load average above 100. Its CPU ratios miss the target of 1.2, and their cause was not profiled. 100,000 moves did not finish in 15 minutes.
+Most runs had a load average above 100. The storage nodes miss the target of 1.2. In a profile after 15,000 moves, 28% of the excess was the simulated disk's own count of its free
+space, 11% the report of the copied stores that no scrub has confirmed, and 5% the periodic state file. The rest was spread over loops on the present shards, probably as cache misses.
 
 ## What still grows
 
@@ -47,10 +51,3 @@ The folded token of a client of 0.2.0 still visits all of them. The state is not
 | Compute the ranges from a rule | A range starts at the shard's last kept write, which nothing else records |
 | Merge the oldest ranges, and refuse every token in their span | Safe for tokens, but the ranges are also the shard's exact history. A backup chain, the feed and a store's replay jump over each, and would jump over real writes. A move counts them, and a forced recovery compares the lists |
 | Keep the newest ranges and a floor below which tokens are refused | The option to build. Each of those users needs its own rule for a position below the floor, a backup chain needs its own list back to its checkpoint, and the simulator must accept `BADTOKEN` for a valid token. That is a change of the format and of P2, for 11 KB a year at one failover a day |
-
-## The coordinator at 1,200 nodes
-
-`tools/fleet/coordinator_load.sh` measured 0.94 cores, where the target is 0.5. Of 698 Java samples, heartbeats took 38%, decoding 27%, the outage report 11%
-and timing reports 10%. A status request took 2.3 to 3.2 s, around the command's call timeout of 3 s, and the command failed. The outage report and the status
-now check each group once instead of once for each shard; that gain is not measured. Not tried: direct codecs for `Heartbeat` and `TimingReport`, omitting an
-unchanged member list and route, and a status without its shards.

@@ -171,6 +171,12 @@ group were slow, a paused follower delays reads by 600 ms instead of 100 ms.
 
 The second build also had other changes from main, and 64 storage machines instead of 63. The history of the first was not verified.
 
+## 395 processes on release 0.3.0
+
+`tools/fleet/local_fleet.py --lag-seconds 5` ran once, at nice 10 on 32 cores whose load average was 130 to 430 with other work. It was ready after 49 s, and took at most
+13,800 threads and 10 GB of disk, and 35 GiB of memory after the load. At 10,000 operations/s, its 1,450,818 operations had no error and no violation. All 65 moves completed, with freezes
+of up to 31 ms. The p99 was 64 ms for reads and 71 ms for writes. Three kills stopped their groups' writes for 0.44 to 0.63 s, and a pause for 1.4 s. No other primary changed.
+
 ## Misses that remain
 
 - **The freeze bound is statistical.** A stall that begins after `Handoff` is appended cannot be aborted, and the slowest freeze was 46.6 ms.
