@@ -186,8 +186,7 @@ final class MultiplexedCalls {
         long requestBytes = Arguments.estimateHeapBytes(arguments);
         // The age of a large request would include its own transfer.
         long ageNanos = requestBytes >= BULK_BYTES || stallGuard.isClientClosed() ? 0 : channel.getInputAgeNanos();
-        if (ageNanos > router.getSettings().getRequestTimeoutNanos() / MAX_INPUT_AGE_DIVISOR
-                && channel.hasUnreadInput()) {
+        if (ageNanos > router.getSettings().getRequestTimeoutNanos() / MAX_INPUT_AGE_DIVISOR && hasInputBacklog()) {
             refuseCall(callId, LATE);
         } else if (pendingCount >= MAX_PENDING_COUNT || !account.ensureCredit(requestBytes, Priority.CALL)) {
             refuseCall(callId, OVERLOADED);
@@ -197,6 +196,11 @@ final class MultiplexedCalls {
                     new Arrival(callId, arguments, parser, deadlineNanos, channel.getParsedBytes(), requestBytes),
                     PoolRefresher.Outcome.NOT_REFRESHED);
         }
+    }
+
+    /** After a stall, the router reads ahead, so the backlog can be in its memory while the socket is empty. */
+    private boolean hasInputBacklog() {
+        return channel.hasUnreadInput() || channel.getReceivedBytes() - channel.getParsedBytes() > BULK_WINDOW_BYTES;
     }
 
     private void refuseCall(long callId, CallResult error) {

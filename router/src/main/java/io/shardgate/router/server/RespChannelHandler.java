@@ -73,6 +73,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private final FlowControl flowControl;
     private final ConnectionTimer closeTimer;
     private final ConnectionTimer authenticationTimer;
+    private final QueuedInputArrivals arrivals = new QueuedInputArrivals();
     private final Runnable readTask = this::handleInput;
     private final Predicate<RouterLoop> migrator = this::migrateConnection;
     private final Runnable serviceTask = this::serviceConnection;
@@ -133,6 +134,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 replyDelay.recordPipelineStart();
             }
             getInfo().recordActivity(environment.getNanoTime());
+            arrivals.recordInput(getReceivedBytes(), getParsedBytes(), flowControl.getBacklog().getEarliestArrivalNanos());
             input.appendInput((ByteBuf) message);
             environment.runGuarded(readTask);
             deferService();
@@ -238,7 +240,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public long getInputAgeNanos() {
-        return environment.getNanoTime() - flowControl.getBacklog().getEarliestArrivalNanos();
+        return environment.getNanoTime() - arrivals.findArrivalNanos(getParsedBytes());
     }
 
     @Override

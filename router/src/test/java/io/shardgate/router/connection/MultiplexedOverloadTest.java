@@ -96,6 +96,20 @@ class MultiplexedOverloadTest {
     }
 
     @Test
+    void refusesCallsToCatchUpWithALargeBacklogThatItHasReadAhead() {
+        client.sendCommands("MULTIPLEX");
+        client.inputAgeNanos = TimeUnit.MILLISECONDS.toNanos(400);
+        client.readAheadBytes = 1_000;
+        client.sendCommands("CALL 7 -1 0 r INCR b");
+        assertThat(fixture.takeRequests()).hasSize(1);
+
+        client.readAheadBytes = 8 << 20;
+
+        assertThat(client.sendCommands("CALL 8 -1 0 s INCR b")).startsWith("*3\r\n:8\r\n:-1\r\n-TRYAGAIN");
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @Test
     void putsTheConnectionsOfOneClientInOneFlow() {
         int flowId = findFlowId("MULTIPLEX CLIENT job", "CALL 1 -1 0  GET b");
         assertThat(findFlowId("CLIENT SETNAME job", "GET a")).isEqualTo(flowId);

@@ -25,6 +25,10 @@ final class RecordingClient implements ClientChannel {
     private long writtenBytes;
     final ManualOwner owner;
     long inputAgeNanos;
+
+    /** If positive, the router has read all input, of which this much follows the queued commands. */
+    long readAheadBytes;
+
     private final ArrayDeque<String> queuedCommands = new ArrayDeque<>();
     private final StringBuilder output = new StringBuilder();
 
@@ -78,7 +82,7 @@ final class RecordingClient implements ClientChannel {
     /** Each command counts as one byte. */
     @Override
     public long getReceivedBytes() {
-        return receivedCount;
+        return receivedCount + readAheadBytes;
     }
 
     @Override
@@ -133,7 +137,7 @@ final class RecordingClient implements ClientChannel {
 
     @Override
     public boolean hasUnreadInput() {
-        return inputAgeNanos > 0;
+        return inputAgeNanos > 0 && readAheadBytes == 0;
     }
 
     @Override
