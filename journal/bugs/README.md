@@ -14,6 +14,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 - [Replies that were still arriving ended a router](arriving-replies.md)
 - [A busy connection stayed refused after an outage](busy-connection-stays-refused.md)
+- [Calls ran seconds late behind the router's read-ahead](calls-age-in-read-ahead.md)
 - [A connection that closed during its migration was never released](close-during-migration.md)
 - [Writes that a close leaves in the client's kernel](close-with-unsent-writes.md)
 - [A closed connection with unsent fragments stayed counted](closed-connection-with-fragments.md)
