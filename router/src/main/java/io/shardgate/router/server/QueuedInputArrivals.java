@@ -14,7 +14,10 @@ final class QueuedInputArrivals {
         long currentNanos = findArrivalNanos(parsedOffset);
         if (startOffset == parsedOffset) {
             parsedArrivalNanos = earliestNanos;
-        } else if (earliestNanos != (laterArrivals.isEmpty() ? currentNanos : laterArrivals.getLast().earliestNanos())) {
+        } else if (earliestNanos
+                != (laterArrivals.isEmpty()
+                        ? currentNanos
+                        : laterArrivals.getLast().earliestNanos())) {
             laterArrivals.add(new Arrival(startOffset, earliestNanos));
         }
     }

@@ -134,7 +134,10 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 replyDelay.recordPipelineStart();
             }
             getInfo().recordActivity(environment.getNanoTime());
-            arrivals.recordInput(getReceivedBytes(), getParsedBytes(), flowControl.getBacklog().getEarliestArrivalNanos());
+            arrivals.recordInput(
+                    getReceivedBytes(),
+                    getParsedBytes(),
+                    flowControl.getBacklog().getEarliestArrivalNanos());
             input.appendInput((ByteBuf) message);
             environment.runGuarded(readTask);
             deferService();
