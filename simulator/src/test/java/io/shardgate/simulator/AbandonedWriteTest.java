@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A plain write that has waited through a stall runs only if its client is still connected. */
 class AbandonedWriteTest {
+    private static final String LARGE_VALUE = "x".repeat(40_000);
+
     private final Scenario scenario = new Scenario(1, 1);
     private final RouterHost firstRouter = scenario.cluster.getRouters().getLast();
     private final RouterConnection connection = new RouterConnection(firstRouter);
@@ -148,6 +150,28 @@ class AbandonedWriteTest {
         scenario.runForMillis(420);
         commitDelay.endFault();
         scenario.runForMillis(200);
+        firstRouter.setPaused(false);
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
+    /** The wait on the primary is shorter than a stall, and the second pause keeps the router from reporting the close. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void runsAWriteThatWaitedOnItsRouterAndThenOnThePrimaryOnlyForAConnectedClient(
+            boolean isClosed, String expectedValue) {
+        firstRouter.setPaused(true);
+        sendLargeWrite();
+        scenario.runForMillis(600);
+        Fault commitDelay = startUncommittedWrites(scenario.router);
+        firstRouter.setPaused(false);
+        scenario.runUntilSent(Scenario.hasType(DataRequest.class).and(Scenario.hasSender(firstRouter)));
+        firstRouter.setPaused(true);
+        if (isClosed) {
+            connection.closeConnection();
+        }
+        scenario.runForMillis(200);
+        commitDelay.endFault();
+        scenario.runForMillis(400);
         firstRouter.setPaused(false);
         assertThat(readSettledValue()).isEqualTo(expectedValue);
     }
@@ -353,14 +377,23 @@ class AbandonedWriteTest {
     }
 
     private Fault startWriteBehindUncommittedWrites() {
+        Fault commitDelay = startUncommittedWrites(firstRouter);
+        sendLargeWrite();
+        return commitDelay;
+    }
+
+    /** Until the returned fault ends, the primary begins no further large write. */
+    private Fault startUncommittedWrites(RouterHost router) {
         Fault commitDelay = scenario.network.holdMessages(Scenario.hasType(Ack.class));
-        String largeValue = "x".repeat(40_000);
         for (int index = 0; index < 70; index++) {
-            RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "save-" + index, largeValue), _ -> {});
+            RouterConnection.sendSingleCommand(router, List.of("SET", "save-" + index, LARGE_VALUE), _ -> {});
         }
         scenario.runForMillis(10);
-        connection.sendCommand(List.of("HSET", "inventory", "sword", "1", "log", largeValue), replies::add);
         return commitDelay;
+    }
+
+    private void sendLargeWrite() {
+        connection.sendCommand(List.of("HSET", "inventory", "sword", "1", "log", LARGE_VALUE), replies::add);
     }
 
     private void sendWrite() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.row.RowTables;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checks which requests need a worker thread, with more players than the record cache holds. */
@@ -112,6 +114,38 @@ class ActivePlayerTest {
         for (int item = 0; item < 20; item++) {
             assertThat(scenario.runCommand("HGET", "{a0}:items", "i" + item).getText())
                     .isEqualTo("sword");
+        }
+    }
+
+    /** A page enters the cache compressed only if no rewrite is due, as for a small one, and the active players do not fit. */
+    @Test
+    void pageOfAColdPlayerHasTheWriteThatWasAppliedDuringItsLoad() {
+        int coldPlayerCount = 10;
+        String flags =
+                IntStream.range(0, 100).mapToObj(flag -> " f" + flag + " old").collect(Collectors.joining());
+        for (int player = 0; player < coldPlayerCount; player++) {
+            sendWrite("HSET {b" + player + "}:flags" + flags);
+        }
+        for (int index = 0; index < 10 * PLAYER_COUNT; index++) {
+            scenario.runCommand("HGETALL", "{a" + scenario.context.random().nextInt(PLAYER_COUNT) + "}:items");
+        }
+
+        for (int player = 0; player < coldPlayerCount; player++) {
+            String key = "{b" + player + "}:flags";
+            List<Fault> loadStalls = Stream.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0))
+                    .map(follower -> follower.getProcess().stallLane(WorkerLane.READ))
+                    .toList();
+            RouterConnection.sendSingleCommand(scenario.router, List.of("HGET", key, "f0"), _ -> {});
+            scenario.runForMillis(5);
+            sendWrite("HSET " + key + " f0 new");
+            scenario.runForMillis(50);
+            loadStalls.forEach(Fault::endFault);
+            scenario.runForMillis(50);
+
+            // The router spreads these over the members.
+            for (int index = 0; index < 8; index++) {
+                assertThat(scenario.runCommand("HGET", key, "f0").getText()).isEqualTo("new");
+            }
         }
     }
 

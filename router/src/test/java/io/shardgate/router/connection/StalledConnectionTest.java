@@ -51,6 +51,23 @@ class StalledConnectionTest {
         assertNoWriteIsSent();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resendsHeldWriteOnlyAfterReadingInputThatIsStillArriving(boolean isCloseBehindInput) {
+        client.sendCommands("SET b old");
+        var stalledRequest = fixture.takeOnlyRequest();
+        receiveIncompleteRequestForMillis(550);
+        fixture.sendRefusal(stalledRequest, RefusalReason.UNAVAILABLE);
+        receiveIncompleteRequestForMillis(100);
+        assertThat(fixture.takeRequests()).as("the writes while input arrives").isEmpty();
+
+        if (isCloseBehindInput) {
+            client.connection.handleClientShutdown();
+        }
+        fixture.environment.advanceMillis(160);
+        assertThat(fixture.takeRequests()).hasSize(isCloseBehindInput ? 0 : 1);
+    }
+
     @Test
     void readsAheadWhileRequestIsStalledInFlight() {
         client.sendCommands("SET b first");
