@@ -206,7 +206,12 @@ final class ElectedCoordinator {
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
             case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);
-            case TransactionReport report -> statusBuilder.handleTransactionReport(report);
+            case TransactionReport report -> {
+                statusBuilder.handleTransactionReport(report);
+                if (report.needsRouter()) {
+                    publisher.sendToRandomSubscriber(report);
+                }
+            }
             case CertificateReport report -> statusBuilder.handleCertificateReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->

@@ -256,6 +256,9 @@ public final class Router implements StateMachine {
         } else if (message instanceof OutageNotice notice) {
             dispatcher.handleOutageNotice(notice);
             return;
+        } else if (message instanceof TransactionReport report && report.needsRouter()) {
+            transactions.handleReport(report);
+            return;
         } else if (message instanceof SurveyRequest request) {
             reachability.handleSurveyRequest(sender, request);
             return;

@@ -119,6 +119,21 @@ class TradeFaultTest extends TradeFixture {
     }
 
     @Test
+    void intentIsResolvedInAGroupThatNoRouterUses() {
+        Predicate<Envelope> isDecision = isCommand(CommandType.TXNDECIDE);
+        scenario.network.dropMessages(isDecision);
+        scenario.startPipeline(formatTrade());
+        scenario.runUntilSent(isDecision);
+
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        scenario.runForMillis(1_000);
+        scenario.cluster.getRouters().forEach(Host::startProcess);
+
+        waitUntilNoTransactionRows();
+        assertTraded(false);
+    }
+
+    @Test
     void resolutionSurvivesTheRestartOfEveryProcess() {
         Fault delay = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
         assertThat(runLine(formatTrade())).hasToString(COMMITTED);

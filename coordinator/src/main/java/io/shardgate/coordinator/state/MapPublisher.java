@@ -122,6 +122,13 @@ public final class MapPublisher {
         sentVersions.keySet().stream().filter(Peer::isWritable).forEach(router -> router.sendMessage(message));
     }
 
+    public void sendToRandomSubscriber(Message message) {
+        List<Peer> routers = sentVersions.keySet().stream().filter(Peer::isWritable).toList();
+        if (!routers.isEmpty()) {
+            routers.get(Math.floorMod(context.createRandomId(), routers.size())).sendMessage(message);
+        }
+    }
+
     public int getSubscriberCount() {
         return sentVersions.size() + resyncQueue.size();
     }

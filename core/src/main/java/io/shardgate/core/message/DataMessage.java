@@ -140,9 +140,13 @@ public sealed interface DataMessage extends Message {
         }
     }
 
-    /** Asks a router to resolve transactions. */
+    /**
+     * Asks a router to resolve transactions.
+     *
+     * @param needsRouter no connected router has sent the node a request, so the coordinator passes the report to one
+     */
     @Tag(value = 190, level = 4)
-    record TransactionReport(@Tag(1) long clusterId, @Tag(2) List<UnresolvedTransaction> transactions)
+    record TransactionReport(@Tag(1) long clusterId, @Tag(2) List<UnresolvedTransaction> transactions, @Tag(3) boolean needsRouter)
             implements DataMessage {}
 
     /**

@@ -88,7 +88,7 @@ final class TransactionReporter {
         List<UnresolvedTransaction> overdue = hasRows(shard) ? selectReported(shard) : List.of();
         return overdue.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new TransactionReport(data.member().getClusterId(), overdue));
+                : Optional.of(new TransactionReport(data.member().getClusterId(), overdue, routers.isEmpty()));
     }
 
     private Stream<UnresolvedTransaction> streamOverdue(ShardState shard) {
