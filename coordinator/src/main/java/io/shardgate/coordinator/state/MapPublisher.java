@@ -123,7 +123,8 @@ public final class MapPublisher {
     }
 
     public void sendToRandomSubscriber(Message message) {
-        List<Peer> routers = sentVersions.keySet().stream().filter(Peer::isWritable).toList();
+        List<Peer> routers =
+                sentVersions.keySet().stream().filter(Peer::isWritable).toList();
         if (!routers.isEmpty()) {
             routers.get(Math.floorMod(context.createRandomId(), routers.size())).sendMessage(message);
         }

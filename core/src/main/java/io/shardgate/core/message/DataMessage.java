@@ -146,8 +146,10 @@ public sealed interface DataMessage extends Message {
      * @param needsRouter no connected router has sent the node a request, so the coordinator passes the report to one
      */
     @Tag(value = 190, level = 4)
-    record TransactionReport(@Tag(1) long clusterId, @Tag(2) List<UnresolvedTransaction> transactions, @Tag(3) boolean needsRouter)
-            implements DataMessage {}
+    record TransactionReport(
+            @Tag(1) long clusterId,
+            @Tag(2) List<UnresolvedTransaction> transactions,
+            @Tag(3) boolean needsRouter) implements DataMessage {}
 
     /**
      * The request was not executed, except with {@link RefusalReason#OUTCOME_UNKNOWN}. A refusal for load has no routes
