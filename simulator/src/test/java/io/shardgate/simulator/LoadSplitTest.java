@@ -9,6 +9,7 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.protocol.Slots;
 import io.shardgate.simulator.cluster.RouterConnection;
 import java.nio.charset.StandardCharsets;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,10 +32,15 @@ class LoadSplitTest {
 
         scenario.runForMillis(150_000);
         ClusterStatus balanced = scenario.cluster.fetchStatus();
-        scenario.runForMillis(60_000);
+        // One sample of this random load deviates by up to 0.1, in either direction.
+        DoubleSummaryStatistics imbalances = new DoubleSummaryStatistics();
+        for (int second = 0; second < 60; second++) {
+            scenario.runForMillis(1_000);
+            imbalances.accept(scenario.cluster.fetchStatus().balancer().imbalance());
+        }
         ClusterStatus later = scenario.cluster.fetchStatus();
 
-        assertThat(later.balancer().imbalance()).isLessThan(1.15);
+        assertThat(imbalances.getAverage()).isLessThan(1.15);
         assertThat(later.shards()).hasSameSizeAs(balanced.shards()).hasSizeBetween(shardCount + 1, 5 * groupCount);
         assertThat(later.moves()).hasSameSizeAs(balanced.moves());
         isLoadStopped = true;

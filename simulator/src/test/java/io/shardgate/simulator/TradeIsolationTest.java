@@ -1,7 +1,10 @@
 package io.shardgate.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.CommandType;
@@ -69,6 +72,21 @@ class TradeIsolationTest extends TradeFixture {
         assertThat(runOnOtherRouter("SESSION " + seller.getElement(0) + " GET " + buyerKey)
                         .getElement(1))
                 .hasToString("sword");
+    }
+
+    @Test
+    void sessionOfARetriedTradeStillNoticesALaterTrade() {
+        String sale = "REQID sale " + formatTrade();
+        runLine("SESSION NEW " + sale);
+        runLine("TXN 3 SET " + sellerKey + " coins 3 SET " + buyerKey + " nothing");
+        waitUntilNoTransactionRows();
+        String token = runLine("SESSION NEW GET " + sellerKey).getElement(0).getText();
+        token = runLine("SESSION " + token + " " + sale).getElement(0).getText();
+
+        String entriesAfterRead = runLine("SESSION " + token + " GET " + buyerKey).getElement(0).getText();
+
+        long sellerEntry = SessionToken.parseToken(entriesAfterRead.getBytes(UTF_8)).getSequence(scenario.router.getRouter().getPools().computeShardId(sellerKey.getBytes(UTF_8)));
+        assertThat(FoldedSequences.discardIfFolded(sellerEntry)).as("the entry that a lagging follower could satisfy").isEqualTo(SessionToken.NO_SEQUENCE);
     }
 
     @Test
