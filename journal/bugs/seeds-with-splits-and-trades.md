@@ -27,6 +27,7 @@ The seeds from 4100000 are at commit 79e956b2, those from 4200000 at 12ccd9a3, a
 | 4107999, 4109140, 4116429, 4103086, 4200372 and others | A host was down until its spare would join, and a metadata epoch began while another member restarted. The group must [wait](../group-confirmation.md#cost), but the simulated operator never started the host. | The operator starts it. The promises had named only the reboot of two coordinators; one that restarts without its record during an election suffices. |
 | 4203407 | The metadata was rolled back to before the replacement of all three disks of a group, whose members then restarted. Directories that a [restore has abandoned](later-directories-after-restore.md) report the same, so the refusal is right, but it named no remedy. | The refusal and the promises name `group recover`, which the simulated operator runs. It must keep every commit. |
 | 5102563 (adc595ef) | A shard's stores were lost while its split was prepared, just after the split that had created it. The restarted members' saved state lacked that shard, so its clones were no copies, and the operator abandoned it. | The log's projection supplies the parent. Of two related stores at one sequence, a member supplies the ancestor's, because a sibling can have other writes at that sequence; no seed has shown that case. |
+| 4406193 (2af6cecd) | The only copy of a child was a clone on a lagging member, whose parent's store was lost. That member's log had the parent's next writes, but it replayed them only into copies of a shard that it knew. | A fenced member first gives such a clone the committed writes of its log. |
 | 4403808 (2af6cecd) | A shard moved with an orphaned intent to a group that no router had used. Nodes report only to routers that have sent them a request, so the intent stayed until the group's next one. | The coordinator, which already gets each report, passes such a node's report to a random router. |
 | 5012223 (ae720db4) | The checker's error: a late burst wrote to the restored cluster, and its valid token was taken for one of the original. | It checks the last writes from before the restore. |
 
@@ -36,3 +37,5 @@ argument that the clone is not the last copy. Replacing it only by a later copy 
 In two of the waiting groups, the records were permanent, and an epoch began all the same. In 4109140, the model of ZooKeeper elected a coordinator that ran alone, as only an external
 ensemble does. In 4210867, the leader stopped before it had stored the witness ID of a coordinator that had just returned. Random seeds therefore do not check that permanent
 records avoid the wait; `ContinuityRecordTest` does.
+
+At commit adc595ef, 2 of 14,000 new seeds failed: 5102563, and 5109321, which is [open](../../docs/known-issues.md).

@@ -131,6 +131,33 @@ class SplitRecoveryTest extends SplitFixture {
     }
 
     @Test
+    void cloneOfALostParentTakesTheLoggedWritesOfASplitThatStands() {
+        incrementKey("NEW", UPPER_KEY);
+        Predicate<Envelope> isSwitchRequest =
+                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
+        Fault switchDelay = scenario.network.dropMessages(isSwitchRequest);
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
+        scenario.runUntilSent(isSwitchRequest);
+        DiskImage preparedImage = survivor.getImage().createCopy();
+        String token = incrementKey("NEW", UPPER_KEY);
+        Fault lag = stopReplicationTo(survivor);
+        switchDelay.endFault();
+        scenario.runUntilSent(hasType(ControlEntry.Split.class));
+        StoreId cloneId = new StoreId(UPPER_ID, 0);
+        survivor.damageStore(new StoreId(0, 0));
+        survivor.revealDamage(new StoreId(0, 0));
+        scenario.runForMillis(1_500);
+        survivor.cutPower();
+        survivor.getImage().deleteStore(new StoreId(LOWER_ID, 0));
+        survivor.getImage().restoreStore(preparedImage, cloneId);
+        survivor.getImage().listQuarantines().forEach(files -> survivor.getImage().deleteQuarantine(files.name()));
+
+        recoverFrom(survivor, lag);
+
+        assertThat(readKey(token, UPPER_KEY).toString()).endsWith(", 2]");
+    }
+
+    @Test
     void cloneReplacesALostParentThatTheSavedStateLacks() {
         incrementKey("NEW", UPPER_KEY);
         scenario.runForMillis(2_000);

@@ -86,6 +86,9 @@ final class HoldingsReporter {
         advanceReplays();
         for (ShardReplica replica : data.replicas().listReplicas()) {
             ShardState shard = projection.findShard(replica.getStoreId().shardId());
+            if (shard == null && roles.getRole() == null) {
+                continueCloneOfLostParent(replica);
+            }
             if (shard == null || shard.getSequence() <= replica.getCommittedSequence()) {
                 continue;
             }
@@ -96,6 +99,17 @@ final class HoldingsReporter {
             }
         }
         return replaysByStoreId.values().stream().allMatch(CopyReplay::isComplete);
+    }
+
+    /** The clone takes only committed writes, because a later split may still use it. */
+    private void continueCloneOfLostParent(ShardReplica replica) {
+        if (!data.state().getChildStores().isCopyOfParent(replica, 0)) {
+            return;
+        }
+        ShardState parent = data.state().findShard(ShardIds.getParentId(replica.getStoreId().shardId()));
+        if (parent != null && parent.isDamaged() && parent.getSequence() > replica.getCommittedSequence()) {
+            startReplay(parent, replica, data.state().getCommitIndex());
+        }
     }
 
     /** Returns whether the committed log has imported the writes of {@code shard} into a later store, which it no longer uses. */
