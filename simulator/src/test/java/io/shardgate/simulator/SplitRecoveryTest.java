@@ -150,7 +150,9 @@ class SplitRecoveryTest extends SplitFixture {
         survivor.cutPower();
         survivor.getImage().deleteStore(new StoreId(LOWER_ID, 0));
         survivor.getImage().restoreStore(preparedImage, cloneId);
-        survivor.getImage().listQuarantines().forEach(files -> survivor.getImage().deleteQuarantine(files.name()));
+        survivor.getImage()
+                .listQuarantines()
+                .forEach(files -> survivor.getImage().deleteQuarantine(files.name()));
 
         recoverFrom(survivor, lag);
 

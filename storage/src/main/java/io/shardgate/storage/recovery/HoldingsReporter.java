@@ -106,7 +106,8 @@ final class HoldingsReporter {
         if (!data.state().getChildStores().isCopyOfParent(replica, 0)) {
             return;
         }
-        ShardState parent = data.state().findShard(ShardIds.getParentId(replica.getStoreId().shardId()));
+        ShardState parent =
+                data.state().findShard(ShardIds.getParentId(replica.getStoreId().shardId()));
         if (parent != null && parent.isDamaged() && parent.getSequence() > replica.getCommittedSequence()) {
             startReplay(parent, replica, data.state().getCommitIndex());
         }
