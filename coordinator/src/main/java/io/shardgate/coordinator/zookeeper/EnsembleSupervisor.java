@@ -100,10 +100,15 @@ final class EnsembleSupervisor implements AutoCloseable {
     /** Returns the last witness IDs of the current members, by address. */
     Map<String, Long> getRecentWitnessIds() {
         Ensemble current = ensemble;
-        return listReports().stream()
+        MemberReports startedPeers = peers;
+        if (startedPeers == null) {
+            return Map.of();
+        }
+        // A slow member must stay listed: its old ID is safe, because only a new answer counts.
+        return Stream.concat(Stream.of(getReport()), startedPeers.listLastReports().stream())
                 .filter(report ->
                         report.ensemble().equals(current) && !report.isWaitingToJoin() && report.witnessId() != 0)
-                .collect(Collectors.toMap(MemberReport::address, MemberReport::witnessId));
+                .collect(Collectors.toMap(MemberReport::address, MemberReport::witnessId, (own, _) -> own));
     }
 
     private long getWitnessId() {

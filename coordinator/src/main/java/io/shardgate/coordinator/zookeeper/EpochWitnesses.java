@@ -21,8 +21,8 @@ final class EpochWitnesses {
     private static final Logger LOGGER = LoggerFactory.getLogger(EpochWitnesses.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Bounds the delay of an election. A later answer costs only the epoch. */
-    private static final long QUERY_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    /** Bounds the delay of an election that still needs an answer. A new epoch stops each group whose primary is down. */
+    static final long QUERY_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private final Supplier<Map<String, Long>> recentIdsByAddress;
     private final BiConsumer<String, LongConsumer> queryStarter;

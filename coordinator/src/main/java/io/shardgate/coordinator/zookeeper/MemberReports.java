@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -32,6 +33,7 @@ final class MemberReports implements AutoCloseable {
 
     private final Supplier<MemberReport> ownReport;
     private final Map<String, Answer> answersByAddress = new ConcurrentHashMap<>();
+    private final Map<String, MemberReport> lastReportsByAddress = new ConcurrentHashMap<>();
     private final Map<String, Long> callNanosByAddress = new ConcurrentHashMap<>();
     private final Set<String> pendingAddresses = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -58,6 +60,11 @@ final class MemberReports implements AutoCloseable {
                 .map(Answer::report)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns the last report of each peer, whatever its age and the failures since. */
+    List<MemberReport> listLastReports() {
+        return List.copyOf(lastReportsByAddress.values());
     }
 
     /** Returns the reports from the addresses of {@code ensemble}, except those of an unrelated ensemble. */
@@ -88,6 +95,7 @@ final class MemberReports implements AutoCloseable {
         listMemberReports(own.ensemble()).forEach(member -> addresses.addAll(member.callerAddresses()));
         addresses.remove(own.address());
         answersByAddress.keySet().retainAll(addresses);
+        lastReportsByAddress.keySet().retainAll(addresses);
         for (String address : addresses) {
             if (pendingAddresses.add(address)) {
                 queryExecutor.execute(() -> queryPeer(address));
@@ -95,10 +103,15 @@ final class MemberReports implements AutoCloseable {
         }
     }
 
-    /** Starts a new query, and passes its witness ID to {@code callback} on another thread; or 0 if it fails. */
+    /** Starts a new query, and passes its witness ID to {@code callback} on another thread; or 0 if it keeps failing. */
     void queryWitnessId(String address, LongConsumer callback) {
+        long deadlineNanos = System.nanoTime() + EpochWitnesses.QUERY_TIMEOUT_NANOS;
         queryExecutor.execute(() -> {
             MemberReport report = fetchAnswer(address).report();
+            while (report == null && deadlineNanos - System.nanoTime() > 0 && !queryExecutor.isShutdown()) {
+                LockSupport.parkNanos(MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS));
+                report = fetchAnswer(address).report();
+            }
             callback.accept(report == null ? 0 : report.witnessId());
         });
     }
@@ -122,6 +135,7 @@ final class MemberReports implements AutoCloseable {
         long queryNanos = System.nanoTime();
         try {
             MemberReport report = probe.queryReport(address);
+            lastReportsByAddress.put(address, report);
             return new Answer(
                     report, report.history() + " of " + report.ensemble().listAddresses(), queryNanos);
         } catch (IOException | RuntimeException e) {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,18 @@ class MetadataEpochTest extends EnsembleTestBase {
         currentIds.put("second", 4L);
 
         assertThat(witnesses.selectEpochId(stored, 2)).isNotEqualTo(7);
+    }
+
+    @Test
+    void answerOfASlowMemberContinuesTheEpoch() throws Exception {
+        MetadataEpoch stored = new MetadataEpoch(7, List.of(1L, 2L, 3L));
+        Map<String, Long> ids = Map.of("own", 1L, "slow", 2L);
+        EpochWitnesses witnesses = new EpochWitnesses(
+                () -> ids,
+                (address, callback) -> CompletableFuture.delayedExecutor(address.equals("slow") ? 1_500 : 0, TimeUnit.MILLISECONDS)
+                        .execute(() -> callback.accept(ids.get(address))));
+
+        assertThat(witnesses.selectEpochId(stored, 2)).isEqualTo(7);
     }
 
     @Test
