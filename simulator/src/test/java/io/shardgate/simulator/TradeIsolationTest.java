@@ -76,14 +76,14 @@ class TradeIsolationTest extends TradeFixture {
 
     @Test
     void sessionOfARetriedTradeStillNoticesALaterTrade() {
-        String sale = "REQID sale " + formatTrade();
-        runLine("SESSION NEW " + sale);
-        runLine("TXN 3 SET " + sellerKey + " coins 3 SET " + buyerKey + " nothing");
-        waitUntilNoTransactionRows();
         String token = runLine("SESSION NEW GET " + sellerKey).getElement(0).getText();
-        token = runLine("SESSION " + token + " " + sale).getElement(0).getText();
+        String sale = "SESSION " + token + " REQID sale " + formatTrade();
+        runLine(sale);
+        runLine("TXN 3 SET " + buyerKey + ":other new 3 SET " + sellerKey + ":other new");
+        waitUntilNoTransactionRows();
+        String retryToken = runLine(sale).getElement(0).getText();
 
-        String entriesAfterRead = runLine("SESSION " + token + " GET " + buyerKey).getElement(0).getText();
+        String entriesAfterRead = runLine("SESSION " + retryToken + " GET " + buyerKey + ":other").getElement(0).getText();
 
         long sellerEntry = SessionToken.parseToken(entriesAfterRead.getBytes(UTF_8)).getSequence(scenario.router.getRouter().getPools().computeShardId(sellerKey.getBytes(UTF_8)));
         assertThat(FoldedSequences.discardIfFolded(sellerEntry)).as("the entry that a lagging follower could satisfy").isEqualTo(SessionToken.NO_SEQUENCE);
