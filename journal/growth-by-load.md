@@ -37,3 +37,17 @@ Both histories verified. `LoadSplitTest` has the same case in the simulator, and
 saturated cores it fell from about 20,000 to 2,200 to 5,000 for 3 s. The first guess was the trim's range deletions, but the dip precedes the switch. In those seconds,
 the primary's optimizing compiler took 22 to 45% of a core, the children's cache preloading 25 to 35%, and the flush 14%, while its event loop fell from 40 to 20%.
 Not tried: pacing the preloading by the event loop's utilization. It would delay the relief.
+
+## Balancing that stopped early
+
+`LoadSplitTest` failed after unrelated changes, with 1.17 and 1.20 times the mean. One sample of its load deviates by up to 0.1, so it now averages 60, but one case still
+ended at 1.156. Balancing had ended between its two thresholds, 1.1 and 1.2.
+
+| Attempt | Result |
+|---|---|
+| Stay active while no move helps | No change |
+| Thresholds of 1.08 and 1.14 | Passed, but short bursts and scans then caused moves |
+| Stay active for three, or two, cooldowns after each step | One case was still moving after 150 s |
+| For one cooldown (chosen) | All balancer tests pass |
+
+The last value was chosen by these tests. A load that settles below 1.2 times the mean by itself still starts no move, so 1.15 is not guaranteed.

@@ -76,7 +76,7 @@ class TradeIsolationTest extends TradeFixture {
 
     @Test
     void sessionOfARetriedTradeStillNoticesALaterTrade() {
-        String token = runLine("SESSION NEW GET " + sellerKey).getElement(0).getText();
+        String token = runLine("SESSION NEW EXISTS " + sellerKey).getElement(0).getText();
         String sale = "SESSION " + token + " REQID sale " + formatTrade();
         runLine(sale);
         runLine("TXN 3 SET " + buyerKey + ":other new 3 SET " + sellerKey + ":other new");

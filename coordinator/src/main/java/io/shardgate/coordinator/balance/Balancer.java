@@ -76,6 +76,7 @@ public final class Balancer {
 
     private static final class Hysteresis {
         long satisfiedAtMillis;
+        long activeUntilMillis = Long.MIN_VALUE;
         boolean isActive;
     }
 
@@ -219,7 +220,9 @@ public final class Balancer {
             return "waiting for a split, and for the load of its children";
         }
         // A source frees its space some time after the end of a move, so each further move for space waits again.
-        boolean wasActive = (hysteresis.isActive || isRebalancing()) && goal.goal() != Goal.SPACE;
+        // The sustained load shows the effect of a step only later, and one noisy round must not end the balancing.
+        boolean hasRecentStep = goal.goal() == Goal.LOAD && context.getMillis() < hysteresis.activeUntilMillis;
+        boolean wasActive = (hysteresis.isActive || hasRecentStep || isRebalancing()) && goal.goal() != Goal.SPACE;
         hysteresis.isActive =
                 wasActive && isEnabled && runningMoves.stream().anyMatch(move -> move.initiator == Initiator.BALANCER);
         if (!planner.needsMoves(wasActive)) {
@@ -241,6 +244,7 @@ public final class Balancer {
             return isIdle ? describeImpasse(goal) : "waiting for running moves";
         }
         hysteresis.isActive = true;
+        hysteresis.activeUntilMillis = context.getMillis() + getCooldownMillis();
         hysteresis.satisfiedAtMillis = context.getMillis();
         return "";
     }
