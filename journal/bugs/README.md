@@ -62,6 +62,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A session read behind a scan of all keys](read-behind-full-scan.md)
 - [An MGET of a million keys never succeeded](read-of-a-million-keys.md)
 - [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
+- [After the retry of a trade, a session saw half of another](retried-trade-hides-a-later-trade.md)
 - [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)
 - [A watch ignored a restart skip](watch-across-restart-skip.md)
@@ -130,6 +131,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A replacement on old metadata got every member refused](replacement-on-old-metadata.md)
 - [Old metadata and one old disk got a stale member appointed](router-detects-old-metadata.md)
 - [The shards of a group that was lost with the coordinators stayed unavailable](shards-of-a-forgotten-group.md)
+- [A slow coordinator began a metadata epoch](slow-coordinator-begins-an-epoch.md)
 - [Coordinators with syncs of 400 ms lost their quorum](slow-coordinator-syncs.md)
 - [Old metadata and a superseded spare revived a deposed primary](superseded-spare-revives-a-primary.md)
 - [A survey took an earlier reply for its own](survey-counts-an-earlier-reply.md)
