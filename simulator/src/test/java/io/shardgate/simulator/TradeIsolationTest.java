@@ -3,10 +3,10 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.protocol.FoldedSequences;
-import io.shardgate.protocol.SessionToken;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -83,10 +83,15 @@ class TradeIsolationTest extends TradeFixture {
         waitUntilNoTransactionRows();
         String retryToken = runLine(sale).getElement(0).getText();
 
-        String entriesAfterRead = runLine("SESSION " + retryToken + " GET " + buyerKey + ":other").getElement(0).getText();
+        String entriesAfterRead = runLine("SESSION " + retryToken + " GET " + buyerKey + ":other")
+                .getElement(0)
+                .getText();
 
-        long sellerEntry = SessionToken.parseToken(entriesAfterRead.getBytes(UTF_8)).getSequence(scenario.router.getRouter().getPools().computeShardId(sellerKey.getBytes(UTF_8)));
-        assertThat(FoldedSequences.discardIfFolded(sellerEntry)).as("the entry that a lagging follower could satisfy").isEqualTo(SessionToken.NO_SEQUENCE);
+        long sellerEntry = SessionToken.parseToken(entriesAfterRead.getBytes(UTF_8))
+                .getSequence(scenario.router.getRouter().getPools().computeShardId(sellerKey.getBytes(UTF_8)));
+        assertThat(FoldedSequences.discardIfFolded(sellerEntry))
+                .as("the entry that a lagging follower could satisfy")
+                .isEqualTo(SessionToken.NO_SEQUENCE);
     }
 
     @Test

@@ -86,7 +86,8 @@ class MetadataEpochTest extends EnsembleTestBase {
         Map<String, Long> ids = Map.of("own", 1L, "slow", 2L);
         EpochWitnesses witnesses = new EpochWitnesses(
                 () -> ids,
-                (address, callback) -> CompletableFuture.delayedExecutor(address.equals("slow") ? 1_500 : 0, TimeUnit.MILLISECONDS)
+                (address, callback) -> CompletableFuture.delayedExecutor(
+                                address.equals("slow") ? 1_500 : 0, TimeUnit.MILLISECONDS)
                         .execute(() -> callback.accept(ids.get(address))));
 
         assertThat(witnesses.selectEpochId(stored, 2)).isEqualTo(7);

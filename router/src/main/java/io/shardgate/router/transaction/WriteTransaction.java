@@ -98,7 +98,8 @@ final class WriteTransaction {
         if (CommitCommands.isRetryError(reply)) {
             attempts.scheduleRetry(reply, this::startAttempt);
         } else {
-            // A stored reply has the home's sequence of an earlier attempt, and these votes may follow later transactions.
+            // A stored reply has the home's sequence of an earlier attempt, and these votes may follow later
+            // transactions.
             List<CallResult> ownVotes = result.status() == Status.DUPLICATE ? List.of() : votes;
             callback.accept(result.withReply(reply).asTransactionResult(ownVotes));
         }
