@@ -3,30 +3,55 @@ package io.shardgate.backup;
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.backup.format.SegmentName;
 import io.shardgate.backup.store.ArchiveCall;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads every object that a restorable point needs, each once, and collects the failures. */
+/** Reads every object that a restore or the feed of a listed point needs, each once, and collects the failures. */
 public final class ArchiveVerifier {
     private static final int MAX_PROBLEM_COUNT = 100;
 
     private final ClusterArchive archive;
     private final LongConsumer progressListener;
     private final Set<String> problems = new LinkedHashSet<>();
+    private final Map<History, LongestChain> chains = new LinkedHashMap<>();
+
+    /** The names of the segments and checkpoints that were read for one root shard and its descendants. */
+    private final Set<Record> readNames = new HashSet<>();
+
+    private final Set<PointName> expiredPoints = new HashSet<>();
     private long objectCount;
 
     /** {@code points} are the restorable ones. Each problem names an object. */
     public record Result(List<PointName> points, long objectCount, List<String> problems) {}
 
-    private record LongestChain(ChainReader reader, PointName lastPoint) {}
+    /** Each chain of one history is a prefix of the longest. */
+    private record History(
+            int shardId, long firstSequence, @Nullable ArchivedCheckpoint checkpoint, List<SequenceRange> lostRanges) {}
+
+    /** The chain's objects must exist until {@code lastPoint} expires. */
+    private record LongestChain(ShardChain chain, PointName lastPoint) {
+        int getRootId() {
+            return ShardIds.getRootId(chain.shardId());
+        }
+    }
 
     private ArchiveVerifier(ClusterArchive archive, LongConsumer progressListener) {
         this.archive = archive;
@@ -39,27 +64,74 @@ public final class ArchiveVerifier {
     }
 
     private Result verifyPoints() throws IOException {
-        List<PointName> allNames = archive.listPoints();
-        findDeletedPoints(allNames);
-        List<PointName> names = allNames.stream()
-                .filter(name -> name.kind() != PointName.Kind.INCOMPLETE)
-                .toList();
-        Map<CheckpointName, LongestChain> chains = new LinkedHashMap<>();
-        for (PointName name : names) {
-            for (ShardChain chain :
-                    readObject(name, () -> archive.readPoint(name).shards())) {
-                ChainReader reader = new ChainReader(archive, chain);
-                chains.merge(
-                        reader.getCheckpointName(),
-                        new LongestChain(reader, name),
-                        (earlier, later) ->
-                                chain.sequence() >= earlier.reader().chain().sequence() ? later : earlier);
+        List<PointName> names = archive.listPoints();
+        findDeletedPoints(names);
+        collectChains(names);
+        for (List<LongestChain> relatedChains : chains.values().stream()
+                .collect(Collectors.groupingBy(LongestChain::getRootId, TreeMap::new, Collectors.toList()))
+                .values()) {
+            readNames.clear();
+            for (LongestChain chain : relatedChains) {
+                verifyChain(new ChainReader(archive, chain.chain()), chain.lastPoint());
             }
         }
-        for (LongestChain chain : chains.values()) {
-            verifyChain(chain.reader(), chain.lastPoint());
+        if (problems.size() >= MAX_PROBLEM_COUNT) {
+            problems.add("the check has stopped after " + problems.size() + " problems");
         }
-        return new Result(names, objectCount, List.copyOf(problems));
+        return new Result(
+                names.stream()
+                        .filter(name -> name.kind() != PointName.Kind.INCOMPLETE)
+                        .toList(),
+                objectCount,
+                List.copyOf(problems));
+    }
+
+    private void collectChains(List<PointName> names) throws IOException {
+        RestorePoint previous = null;
+        for (int index = 0; index < names.size(); index++) {
+            PointName name = names.get(index);
+            RestorePoint point = readObject(name, () -> List.of(archive.readPoint(name))).stream()
+                    .findFirst()
+                    .orElse(null);
+            if (point != null) {
+                point.shards().forEach(chain -> addChain(chain, name));
+                if (previous != null && previous.backupId() == point.backupId() && hasSolePredecessor(names, index)) {
+                    addWritesBeforeCheckpoints(previous, names.get(index - 1), point);
+                }
+            }
+            previous = point;
+        }
+    }
+
+    private static boolean hasSolePredecessor(List<PointName> names, int index) {
+        long previousNumber = names.get(index).number() - 1;
+        return names.get(index - 1).number() == previousNumber
+                && (index < 2 || names.get(index - 2).number() < previousNumber);
+    }
+
+    /** The feed needs the writes from a point to the next one's checkpoint. A chain that begins after a gap has no checkpoint. */
+    private void addWritesBeforeCheckpoints(RestorePoint previous, PointName previousName, RestorePoint point) {
+        Map<Integer, Long> sequences =
+                previous.shards().stream().collect(Collectors.toMap(ShardChain::shardId, ShardChain::sequence));
+        for (ShardChain chain : point.shards()) {
+            long sequence = ShardIds.streamPath(chain.shardId())
+                    .filter(sequences::containsKey)
+                    .mapToLong(sequences::get)
+                    .findFirst()
+                    .orElse(Long.MAX_VALUE);
+            if (chain.checkpoint() != null && sequence < chain.firstSequence()) {
+                addChain(
+                        new ShardChain(chain.shardId(), sequence, chain.firstSequence(), chain.lostRanges(), null, 0),
+                        previousName);
+            }
+        }
+    }
+
+    private void addChain(ShardChain chain, PointName point) {
+        chains.merge(
+                new History(chain.shardId(), chain.firstSequence(), chain.checkpoint(), chain.lostRanges()),
+                new LongestChain(chain, point),
+                (earlier, later) -> chain.sequence() >= earlier.chain().sequence() ? later : earlier);
     }
 
     /** Numbers are consecutive, and the retention deletes only the oldest points. It records them before it does. */
@@ -79,14 +151,38 @@ public final class ArchiveVerifier {
     }
 
     private void verifyChain(ChainReader reader, PointName point) throws IOException {
-        CheckpointName checkpoint = reader.getCheckpointName();
-        int partCount = readObject(point, () -> archive.readIndex(checkpoint).firstKeys())
-                .size();
-        for (int partIndex : IntStream.range(0, partCount).toArray()) {
-            readObject(point, () -> archive.readPart(checkpoint, partIndex));
+        ShardChain chain = reader.chain();
+        if (chain.checkpoint() != null) {
+            CheckpointName checkpoint = reader.getCheckpointName();
+            verifyOnce(checkpoint, point, () -> {
+                int partCount = readObject(
+                                point, () -> archive.readIndex(checkpoint).firstKeys())
+                        .size();
+                for (int partIndex : IntStream.range(0, partCount).toArray()) {
+                    readObject(point, () -> archive.readPart(checkpoint, partIndex));
+                }
+                return List.of();
+            });
         }
-        for (ChainReader.SegmentSlice slice : callArchive(point, () -> reader.listSlices(checkpoint.sequence()))) {
-            readObject(point, () -> reader.readSlice(slice));
+        List<SegmentName> gaps = new ArrayList<>();
+        for (ChainReader.SegmentSlice slice : callArchive(
+                point,
+                () -> reader.selectExistingSlices(
+                        reader.listSegments(chain.firstSequence()), chain.firstSequence(), gaps::add))) {
+            verifyOnce(slice.segment(), point, () -> readObject(point, () -> reader.readSlice(slice)));
+        }
+        for (SegmentName gap : gaps) {
+            recordFailure(point, archive.createMissingException(gap.formatPath()));
+        }
+    }
+
+    /** A later point may need an object whose failure was ignored. */
+    private void verifyOnce(Record name, PointName point, ArchiveCall<?> check) throws IOException {
+        if (!readNames.contains(name)) {
+            check.callArchive();
+            if (!expiredPoints.contains(point)) {
+                readNames.add(name);
+            }
         }
     }
 
@@ -95,15 +191,25 @@ public final class ArchiveVerifier {
         return callArchive(point, read);
     }
 
-    /** A failure is no problem if a running backup has deleted {@code point} meanwhile. */
     private <T> List<T> callArchive(PointName point, ArchiveCall<List<T>> call) throws IOException {
         try {
             return problems.size() < MAX_PROBLEM_COUNT ? call.callArchive() : List.of();
         } catch (IOException e) {
-            if (archive.listPoints().contains(point)) {
-                problems.add(String.valueOf(e.getMessage()));
-            }
+            recordFailure(point, e);
             return List.of();
+        }
+    }
+
+    /** A failure is no problem if a running backup has expired and deleted {@code point} meanwhile. */
+    private void recordFailure(PointName point, IOException failure) throws IOException {
+        if (problems.size() >= MAX_PROBLEM_COUNT || expiredPoints.contains(point)) {
+            return;
+        }
+        if (point.number() < archive.readFirstKeptNumber()
+                && !archive.listPoints(point.number()).contains(point)) {
+            expiredPoints.add(point);
+        } else {
+            problems.add(String.valueOf(failure.getMessage()));
         }
     }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Reads exactly the writes of one chain's history, from segments that may overlap or belong to abandoned histories. Thread-safe. */
 public record ChainReader(ClusterArchive archive, ShardChain chain) {
@@ -46,24 +47,34 @@ public record ChainReader(ClusterArchive archive, ShardChain chain) {
 
     /** Like {@link #listSlices}, from {@code segments} that were listed earlier. */
     public List<SegmentSlice> selectSlices(List<SegmentName> segments, long previousSequence) throws IOException {
+        List<SegmentName> gaps = new ArrayList<>();
+        List<SegmentSlice> slices = selectExistingSlices(segments, previousSequence, gaps::add);
+        if (!gaps.isEmpty()) {
+            throw archive.createMissingException(gaps.getFirst().formatPath());
+        }
+        return slices;
+    }
+
+    /** Like {@link #selectSlices}, but passes each missing range to {@code gapListener}, and continues after it. */
+    List<SegmentSlice> selectExistingSlices(
+            List<SegmentName> segments, long previousSequence, Consumer<SegmentName> gapListener) {
         List<SegmentSlice> slices = new ArrayList<>();
         long sequence = chain.skipLostRanges(previousSequence);
-        long gapEnd = chain.sequence();
         for (SegmentName segment : segments.stream()
                 .sorted(Comparator.comparingLong(SegmentName::previousSequence))
                 .toList()) {
             long lastSequence = Math.min(chain.findKeptSequence(segment.lastSequence()), chain.sequence());
-            if (lastSequence <= sequence) {
+            if (lastSequence <= Math.max(sequence, segment.previousSequence())) {
                 continue;
             } else if (segment.previousSequence() > sequence) {
-                gapEnd = Math.min(gapEnd, segment.previousSequence());
-                break;
+                gapListener.accept(new SegmentName(chain.shardId(), sequence, segment.previousSequence()));
+                sequence = segment.previousSequence();
             }
             slices.add(new SegmentSlice(segment, sequence, lastSequence));
             sequence = chain.skipLostRanges(lastSequence);
         }
         if (sequence < chain.sequence()) {
-            throw archive.createMissingException(new SegmentName(chain.shardId(), sequence, gapEnd).formatPath());
+            gapListener.accept(new SegmentName(chain.shardId(), sequence, chain.sequence()));
         }
         return slices;
     }

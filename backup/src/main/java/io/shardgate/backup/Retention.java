@@ -41,13 +41,27 @@ public final class Retention {
                         .forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
             }
         }
+        boolean isRecorded = tryRecordExpiration(archive, firstNumber);
         archive.deletePointsBefore(firstNumber);
         if (regressionNumber <= firstNumber) {
             for (Map.Entry<Integer, Long> shard : firstSequences.entrySet()) {
                 archive.deleteShardObjectsBefore(shard.getKey(), shard.getValue());
             }
         }
+        if (!isRecorded) {
+            archive.recordExpiration(firstNumber);
+        }
         return keptNames;
+    }
+
+    /** The record precedes the deletions, for concurrent readers, unless the archive is too full for it. */
+    private static boolean tryRecordExpiration(ClusterArchive archive, long firstNumber) {
+        try {
+            archive.recordExpiration(firstNumber);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Returns the number of the newest consistent point that is older than the retention, or 0. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,11 +24,20 @@ final class DirectoryStore implements ObjectStore {
     }
 
     @Override
+    public void createDirectory(String name) throws IOException {
+        try {
+            DurableFiles.createDirectories(root.resolve(name));
+        } catch (IOException e) {
+            throw describeFailure("create", name, e);
+        }
+    }
+
+    @Override
     public void putObject(String name, byte[] content) throws IOException {
         Path path = root.resolve(name);
         Path temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
         try {
-            DurableFiles.createDirectories(requireNonNull(path.getParent()));
+            createSubdirectories(Path.of(name));
             try {
                 DurableFiles.syncFile(Files.write(temporaryPath, content));
                 DurableFiles.renameFile(temporaryPath, path);
@@ -72,6 +82,21 @@ final class DirectoryStore implements ObjectStore {
             Files.deleteIfExists(root.resolve(name));
         } catch (IOException e) {
             throw describeFailure("delete", name, e);
+        }
+    }
+
+    /** Creates one level at a time, so that nothing is created once the top-level directory is absent. */
+    private void createSubdirectories(Path name) throws IOException {
+        for (int depth = 2; depth < name.getNameCount(); depth++) {
+            Path directory = root.resolve(name.subpath(0, depth));
+            if (!Files.isDirectory(directory)) {
+                try {
+                    Files.createDirectory(directory);
+                } catch (FileAlreadyExistsException e) {
+                    // Another thread or process has created it, and may not have synced it yet.
+                }
+                DurableFiles.syncDirectory(requireNonNull(directory.getParent()));
+            }
         }
     }
 

@@ -24,6 +24,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects in a bucket of any S3 server. Each call ends within a timeout, and reads the keys again, so they can be rotated. */
 final class S3Store implements ObjectStore {
@@ -78,7 +79,8 @@ final class S3Store implements ObjectStore {
                 "write",
                 name,
                 key -> client.putObject(
-                        request -> request.bucket(location.bucket()).key(key), body));
+                        request -> request.bucket(location.bucket()).key(key).contentMD5(Md5Utils.md5AsBase64(content)),
+                        body));
     }
 
     @Override
@@ -97,18 +99,10 @@ final class S3Store implements ObjectStore {
 
     @Override
     public List<String> listObjects(String directory, String afterName, String beforeName) throws IOException {
-        return callServer(
-                "list",
-                directory + "/",
-                prefix -> client
-                        .listObjectsV2Paginator(request -> request.bucket(location.bucket())
-                                .prefix(prefix)
-                                .startAfter(afterName.isEmpty() ? null : prefix + afterName))
-                        .contents()
-                        .stream()
-                        .map(object -> object.key().substring(prefix.length()))
-                        .takeWhile(name -> name.compareTo(beforeName) < 0)
-                        .toList());
+        return callServer("list", directory + "/", prefix -> {
+            S3Listing listing = new S3Listing(client, location.bucket(), prefix);
+            return listing.listNames(afterName, beforeName);
+        });
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.List;
 
 /**
  * The objects of one cluster in an object store. A read returns what was written under that name, or throws an IOException
- * that names the object. Methods block and are thread-safe.
+ * that names the object. An object counts as absent only while the marker exists. Methods block and are thread-safe.
  */
 public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final FileEnvelope ENVELOPE = new FileEnvelope(0x53474152, 1); // "SGAR"
@@ -27,26 +27,30 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final String EXPIRATION_DIRECTORY = "expirations";
     private static final String ABOVE_ALL_NAMES = "~";
 
-    /** Writes the cluster's marker, after which other processes can open the archive. */
+    /** Writes the cluster's marker, after which other processes can open the archive. An existing archive needs no space for it. */
     public static ClusterArchive createArchive(ObjectStore.Factory stores, String url, long clusterId)
             throws IOException {
-        ObjectStore store = stores.openStore(url);
-        store.putObject(formatMarkerName(clusterId), ENVELOPE.encodeContent(new byte[0]));
-        return new ClusterArchive(store, clusterId);
+        ClusterArchive archive = new ClusterArchive(stores.openStore(url), clusterId);
+        archive.createDirectory();
+        byte[] marker = ENVELOPE.encodeContent(new byte[0]);
+        if (!Arrays.equals(marker, archive.store.findObject(formatMarkerName(clusterId)))) {
+            archive.store.createDirectory(MARKER_DIRECTORY);
+            archive.store.putObject(formatMarkerName(clusterId), marker);
+        }
+        return archive;
     }
 
     /** Requires the cluster's marker, so that nothing is written to an unmounted or unshared directory. */
     public static ClusterArchive openArchive(ObjectStore.Factory stores, String url, long clusterId)
             throws IOException {
-        ObjectStore store = stores.openStore(url);
-        String name = formatMarkerName(clusterId);
-        byte[] marker = store.findObject(name);
-        if (marker == null) {
-            throw new IOException(
-                    "url=" + url + " lacks object=" + name + "; every process must reach the same archive");
-        }
-        byte[] _ = decodeEnvelope(name, marker);
-        return new ClusterArchive(store, clusterId);
+        ClusterArchive archive = new ClusterArchive(stores.openStore(url), clusterId);
+        archive.requireMarker("url=" + url);
+        return archive;
+    }
+
+    /** Creates the cluster's directory. No write does, so that a write to an empty mount point fails. */
+    public void createDirectory() throws IOException {
+        store.createDirectory(Long.toHexString(clusterId));
     }
 
     public static List<Long> listClusterIds(ObjectStore store) throws IOException {
@@ -62,7 +66,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     }
 
     public List<PointName> listPoints(long firstNumber) throws IOException {
-        return store.listObjects(formatName(POINT_DIRECTORY), formatNumber(firstNumber), ABOVE_ALL_NAMES).stream()
+        return listNames(POINT_DIRECTORY, firstNumber).stream()
                 .flatMap(name -> PointName.parseName(name).stream())
                 .toList();
     }
@@ -82,10 +86,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
 
     /** Returns the segments that end after {@code sequence}. */
     public List<SegmentName> listSegments(int shardId, long sequence) throws IOException {
-        return store
-                .listObjects(
-                        formatName(SegmentName.formatDirectory(shardId)), formatNumber(sequence + 1), ABOVE_ALL_NAMES)
-                .stream()
+        return listNames(SegmentName.formatDirectory(shardId), sequence + 1).stream()
                 .flatMap(name -> SegmentName.parseName(shardId, name).stream())
                 .toList();
     }
@@ -115,16 +116,19 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         return INDEX_CODEC.decodeRecord(readObject(name.formatPath("index")));
     }
 
-    /** Records {@code number} first, so that a missing point below it is known to have expired. */
-    public void deletePointsBefore(long number) throws IOException {
+    /** Records that the points below {@code number} have expired, so that they do not count as missing. */
+    public void recordExpiration(long number) throws IOException {
         writeObject(EXPIRATION_DIRECTORY + "/" + formatNumber(number), new byte[0]);
-        deleteObjectsBefore(POINT_DIRECTORY, number);
         deleteObjectsBefore(EXPIRATION_DIRECTORY, number);
     }
 
-    /** Returns the lowest point number that {@link #deletePointsBefore} has left. */
+    public void deletePointsBefore(long number) throws IOException {
+        deleteObjectsBefore(POINT_DIRECTORY, number);
+    }
+
+    /** Returns the lowest point number that has not expired. */
     public long readFirstKeptNumber() throws IOException {
-        return store.listObjects(formatName(EXPIRATION_DIRECTORY), formatNumber(0), ABOVE_ALL_NAMES).stream()
+        return listNames(EXPIRATION_DIRECTORY, 0).stream()
                 .filter(name -> name.matches("0\\d{18}"))
                 .mapToLong(Long::parseLong)
                 .max()
@@ -147,6 +151,23 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         return "0".repeat(19 - digits.length()) + digits;
     }
 
+    private void requireMarker(String subject) throws IOException {
+        String name = formatMarkerName(clusterId);
+        byte[] marker = store.findObject(name);
+        if (marker == null) {
+            throw new IOException(subject + " lacks object=" + name + "; every process must reach the same archive");
+        }
+        byte[] _ = decodeEnvelope(name, marker);
+    }
+
+    private List<String> listNames(String directory, long firstNumber) throws IOException {
+        List<String> names = store.listObjects(formatName(directory), formatNumber(firstNumber), ABOVE_ALL_NAMES);
+        if (names.isEmpty()) {
+            requireMarker("the archive");
+        }
+        return names;
+    }
+
     private void deleteObjectsBefore(String directory, long number) throws IOException {
         for (String name : store.listObjects(formatName(directory), formatNumber(0), formatNumber(number))) {
             store.deleteObject(formatName(directory + "/" + name));
@@ -167,6 +188,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private byte[] readObject(String path) throws IOException {
         byte[] object = store.findObject(formatName(path));
         if (object == null) {
+            requireMarker("the archive");
             throw createMissingException(path);
         }
         byte[] content = decodeEnvelope(formatName(path), object);

@@ -11,7 +11,10 @@ public interface ObjectStore {
         ObjectStore openStore(String url) throws IOException;
     }
 
-    /** The object is durable when the call returns. */
+    /** Creates a top-level directory, if the store has directories. */
+    default void createDirectory(String name) throws IOException {}
+
+    /** The object is durable when the call returns. It fails without its top-level directory, as on an unmounted file system. */
     void putObject(String name, byte[] content) throws IOException;
 
     byte @Nullable [] findObject(String name) throws IOException;
