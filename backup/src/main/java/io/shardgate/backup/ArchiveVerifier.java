@@ -206,7 +206,7 @@ public final class ArchiveVerifier {
             return;
         }
         if (point.number() < archive.readFirstKeptNumber()
-                && !archive.listPoints(point.number()).contains(point)) {
+                && !archive.hasPoint(point)) {
             expiredPoints.add(point);
         } else {
             problems.add(String.valueOf(failure.getMessage()));

@@ -64,10 +64,14 @@ class ArchiveRestoreTest {
         assertRestored("checkpointed", "logged");
         assertThat(target.cluster.fetchStatus().clusterId())
                 .isNotIn(formerId, command.source().clusterId());
-        target.cluster.runCommand(command, AdminResult.Done.class);
+        assertThat(target.cluster.runCommand(command, AdminResult.Done.class).summary())
+                .doesNotContain("changed");
         target.runCommand("SET", "later", "1");
-        assertThat(target.cluster.runCommand(command, AdminResult.Failed.class).reason())
+        assertThat(target.cluster.runCommand(command, AdminResult.Done.class).summary())
+                .contains("has changed since");
+        assertThat(target.cluster.runCommand(earlierCommand, AdminResult.Failed.class).reason())
                 .contains("not empty");
+        assertThat(target.runCommand("GET", "later").getText()).isEqualTo("1");
     }
 
     @Test

@@ -62,7 +62,7 @@ class ArchiveRestoreCommandTest {
                                 .get("earliestRestoreTime")
                                 .asString()
                                 .equals(firstTime));
-                cluster.runCommand("backup", "start", "--to", url, "--interval", "300ms")
+                cluster.runCommand("backup", "start", "--to", url, "--interval", "300ms", "--retention", "7d")
                         .assertSuccess();
 
                 server.sendSignal("STOP");

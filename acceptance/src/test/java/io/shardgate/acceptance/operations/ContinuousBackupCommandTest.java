@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.operations;
 
+import java.time.Duration;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +30,7 @@ class ContinuousBackupCommandTest {
             jedis.set("sword", "1");
             cluster.runCommand("backup", "start", "--to", "archive").assertFailure("must have the form file:///");
             runShardgate("backup", "verify", "--from", url).assertFailure("has no backup");
-            cluster.runCommand("backup", "start", "--to", url, "--interval", "500ms")
+            cluster.runCommand("backup", "start", "--to", url, "--interval", "500ms", "--retention", "30d")
                     .assertSuccess();
             cluster.runCommand("backup", "start", "--to", url + "2").assertFailure("run 'backup stop' first");
 
@@ -63,6 +64,14 @@ class ContinuousBackupCommandTest {
 
             cluster.runCommand("backup", "stop").assertSuccess();
             assertThat(fetchStatus(cluster).get("running").asBoolean()).isFalse();
+
+            JsonNode restarted = cluster.runCommand(
+                            "backup", "start", "--to", url + "2", "--checkpoint-rate", "100MB/s", "--json")
+                    .assertSuccess()
+                    .parseJson();
+            assertThat(restarted.get("retentionMillis").asLong())
+                    .isEqualTo(Duration.ofDays(30).toMillis());
+            assertThat(restarted.get("intervalMillis").asLong()).isEqualTo(500);
         }
         runShardgate("backup", "verify", "--from", url).assertSuccess();
         try (Stream<Path> paths = Files.walk(directory)) {

@@ -71,6 +71,10 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
                 .toList();
     }
 
+    public boolean hasPoint(PointName name) throws IOException {
+        return listPoints(name.number()).contains(name);
+    }
+
     public void writePoint(PointName name, RestorePoint point) throws IOException {
         writeObject(POINT_DIRECTORY + "/" + name.formatName(), POINT_CODEC.encodeRecord(point, point.formatLevel()));
     }

@@ -1,5 +1,7 @@
 package io.shardgate.cli.admin;
 
+import static java.util.Objects.requireNonNullElse;
+import org.jspecify.annotations.Nullable;
 import io.shardgate.backup.ArchiveVerifier;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.cli.session.AdminSession;
@@ -29,8 +31,10 @@ final class ContinuousBackupCommands {
 
     @Command(
             name = "start",
-            description = "Start the continuous backup or change its options, and wait for a restore point.")
+            description = "Start the continuous backup or change its options, and wait for a restore point. An omitted option keeps its last value.")
     static final class StartCommand implements Runnable {
+        private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
+        private static final long DEFAULT_CHECKPOINT_BYTES_PER_SECOND = 32_000_000;
         private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(30);
         private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -51,17 +55,15 @@ final class ContinuousBackupCommands {
         @Option(
                 names = "--retention",
                 paramLabel = "DURATION",
-                defaultValue = "7d",
-                description = "How far back restore points are kept. Default: ${DEFAULT-VALUE}.")
-        private Duration retention;
+                description = "How far back restore points are kept. Default: 7d.")
+        private @Nullable Duration retention;
 
         @Option(
                 names = "--checkpoint-rate",
                 paramLabel = "RATE",
-                defaultValue = "32MB/s",
                 converter = Units.SizeConverter.class,
-                description = "The rate at which each group reads shards for full copies. Default: ${DEFAULT-VALUE}.")
-        private long checkpointBytesPerSecond;
+                description = "The rate at which each group reads shards for full copies. Default: 32MB/s.")
+        private @Nullable Long checkpointBytesPerSecond;
 
         @Mixin
         private AdminOptions admin;
@@ -70,14 +72,25 @@ final class ContinuousBackupCommands {
         public void run() {
             try (AdminSession session = admin.openSession()) {
                 requireBackupLevel(session);
-                session.executeCommand(
-                        new AdminCommand.StartBackup(
-                                url, interval.toMillis(), retention.toMillis(), checkpointBytesPerSecond),
-                        AdminResult.Done.class);
+                session.executeCommand(createCommand(fetchStatus(session).settings()), AdminResult.Done.class);
                 BackupStatus status = waitForRestorePoint(session);
                 ProgressLine.TERMINAL.eraseLine();
                 printStatus(admin, status);
             }
+        }
+
+        /** The numbers of {@code last} are 0 before the first start. */
+        private AdminCommand createCommand(BackupSettings last) {
+            Duration lastRetention =
+                    last.retentionMillis() == 0 ? DEFAULT_RETENTION : Duration.ofMillis(last.retentionMillis());
+            long lastRate = last.checkpointBytesPerSecond() == 0
+                    ? DEFAULT_CHECKPOINT_BYTES_PER_SECOND
+                    : last.checkpointBytesPerSecond();
+            return new AdminCommand.StartBackup(
+                    url,
+                    interval.isZero() ? last.intervalMillis() : interval.toMillis(),
+                    requireNonNullElse(retention, lastRetention).toMillis(),
+                    requireNonNullElse(checkpointBytesPerSecond, lastRate));
         }
 
         private static BackupStatus waitForRestorePoint(AdminSession session) {
@@ -206,6 +219,13 @@ final class ContinuousBackupCommands {
                 .backup();
     }
 
+    private static String formatOption(long durationMillis) {
+        Duration duration = Duration.ofMillis(durationMillis);
+        return duration.equals(Duration.ofDays(duration.toDays()))
+                ? duration.toDays() + "d"
+                : Units.formatExactDuration(duration);
+    }
+
     private static void printStatus(AdminOptions admin, BackupStatus status) {
         BackupSettings settings = status.settings();
         RestoreWindow window = new RestoreWindow(status.earliestRestoreMillis(), status.latestRestoreMillis());
@@ -214,13 +234,18 @@ final class ContinuousBackupCommands {
                 .put("url", settings.url())
                 .put("intervalMillis", settings.intervalMillis())
                 .put("retentionMillis", settings.retentionMillis())
+                .put("checkpointBytesPerSecond", settings.checkpointBytesPerSecond())
                 .put("missingCheckpointCount", status.missingCheckpointCount())
                 .put("problem", status.problem());
         String text = "The backup to " + settings.url() + " has " + window.formatText()
+                + "\nInterval: " + formatOption(settings.intervalMillis()) + ", retention: " + formatOption(settings.retentionMillis())
+                + ", checkpoint rate: " + Units.formatSize(settings.checkpointBytesPerSecond()) + "/s"
                 + (status.missingCheckpointCount() == 0
                         ? ""
-                        : "\n" + status.missingCheckpointCount() + " shards await their checkpoints")
-                + (status.problem().isEmpty() ? "" : "\nProblem: " + status.problem());
-        admin.printResult(json, settings.isRunning() ? text : "No backup is running");
+                        : "\n" + status.missingCheckpointCount() + " shards await their checkpoints");
+        admin.printResult(
+                json,
+                (settings.isRunning() ? text : "No backup is running")
+                        + (status.problem().isEmpty() ? "" : "\nProblem: " + status.problem()));
     }
 }

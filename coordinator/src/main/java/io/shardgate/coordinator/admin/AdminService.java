@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -252,7 +253,10 @@ public final class AdminService {
             case AddPool add -> pools.addPool(add.pool());
             case BindPool bind -> pools.bindPool(requestId, bind);
             case AddGroup add -> topology.addGroup(add);
-            case RemoveGroup remove -> topology.removeGroup(remove);
+            case RemoveGroup remove -> {
+                Optional<String> reason = backups.awaitArchivedLog(requestId, remove.groupId());
+                yield reason.isPresent() ? new Pending(reason.get()) : topology.removeGroup(remove);
+            }
             case ReplaceNode replace
             when coordinators.isCoordinator(replace.oldNodeId()) ->
                 coordinators.replaceCoordinator(replace.oldNodeId(), replace.newNodeId());

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.backup;
 
+import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.coordinator.metadata.RestoreRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -169,13 +170,18 @@ public final class ArchiveRestore {
         }
         CutPass.startPass(context, 0, false, probe -> {
             Map<Integer, Long> firstSequences = current.isRepetition ? state.restore.listFirstSequences() : Map.of();
-            current.result = probe.streamShards()
+            Optional<ShardCut> writtenShard = probe.streamShards()
                     .filter(shard -> shard.hasWriteAfter(firstSequences.getOrDefault(shard.shardId(), 0L)))
-                    .findFirst()
-                    .map(shard -> new AdminResult.Failed("the cluster is not empty: shardId=" + shard.shardId()
-                            + " has had writes. Restore into a new cluster"))
-                    .orElse(null);
-            if (current.result == null && probe.isComplete()) {
+                    .findFirst();
+            if (writtenShard.isPresent()) {
+                // Expiry and the completion of trades are writes too.
+                current.result = current.isRepetition
+                        ? new AdminResult.Done("Cluster " + Long.toHexString(state.getClusterId())
+                                + " has changed since its restore ended, and this command has undone nothing. It began with "
+                                + firstSequences.size() + " restored shards")
+                        : new AdminResult.Failed("the cluster is not empty: shardId="
+                                + writtenShard.get().shardId() + " has had writes. Restore into a new cluster");
+            } else if (probe.isComplete()) {
                 if (current.isRepetition) {
                     current.result = createSummary();
                 } else if (backups.getStatus().settings().isRunning()) {

@@ -21,6 +21,10 @@ final class BackupContext {
     final CoordinatorContext coordinator;
     final ClusterState state;
     final BackupSettings settings;
+
+    /** The last point that the coordinator has read or written, or an empty string. */
+    String lastPointName = "";
+
     private final Map<Long, Consumer<BackupMessage>> replyHandlers = new HashMap<>();
     private boolean isStopped;
 

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.backup;
 
+import java.util.Optional;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.coordinator.metadata.BackupRecord;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -39,18 +40,22 @@ public final class BackupManager {
     /** The creation of the archive for one request. {@code failure} is absent while it runs, and empty after a success. */
     private record Creation(long requestId, @Nullable String failure) {}
 
+    /** The round that a request for the removal of a group waits for. */
+    private record Removal(long requestId, long roundNumber) {}
+
     /** The backup under one version of the settings. */
     private static final class Activity {
         final BackupContext context;
         final PointCatalog catalog;
+        final Map<Integer, Removal> removalsByGroupId = new HashMap<>();
 
         /** Absent until the catalog is loaded. */
         @Nullable
         BackupRun run;
 
-        Activity(BackupContext context) {
+        Activity(BackupContext context, Runnable restarter) {
             this.context = context;
-            this.catalog = new PointCatalog(context);
+            this.catalog = new PointCatalog(context, restarter);
             catalog.loadPoints(() -> {
                 run = new BackupRun(context, catalog);
                 run.startRound();
@@ -64,11 +69,17 @@ public final class BackupManager {
     private BackupSettings settings = BackupSettings.NONE;
     private @Nullable Activity activity;
 
+    /** The archive of the cluster whose directories this one was restored from, until the first start or stop; or empty. */
+    private String originalUrl = "";
+
     public BackupManager(CoordinatorContext context, ClusterState state, BackupSettings stored) {
         this.context = context;
         this.state = state;
         if (stored.clusterId() == state.getClusterId()) {
             applySettings(stored);
+        } else if (stored.version() > 0) {
+            settings = stored.createStopped(state.getClusterId(), 0);
+            originalUrl = stored.url();
         }
     }
 
@@ -95,10 +106,13 @@ public final class BackupManager {
         Creation creation = creationsByUrl.get(url);
         if (creation == null || (creation.requestId() != requestId && creation.failure() != null)) {
             long clusterId = state.getClusterId();
+            boolean isRunning = settings.isRunning();
             creation = new Creation(requestId, null);
             creationsByUrl.put(url, creation);
             context.callArchive(
-                    () -> ClusterArchive.createArchive(context.objectStores, url, clusterId),
+                    () -> isRunning
+                            ? ClusterArchive.openArchive(context.objectStores, url, clusterId)
+                            : ClusterArchive.createArchive(context.objectStores, url, clusterId),
                     _ -> creationsByUrl.put(url, new Creation(requestId, "")),
                     reason -> creationsByUrl.put(url, new Creation(requestId, reason)));
         }
@@ -124,16 +138,37 @@ public final class BackupManager {
     }
 
     public AdminResult stopBackup() {
-        if (!settings.isRunning()) {
+        if (!settings.isRunning() && originalUrl.isEmpty()) {
             return new AdminResult.Done("No backup is running");
         }
-        saveSettings(new BackupSettings(state.getClusterId(), computeNextVersion(), 0, "", 0, 0, 0));
+        saveSettings(settings.createStopped(state.getClusterId(), computeNextVersion()));
         return new AdminResult.Done("The backup has stopped; its archive stays as it is");
+    }
+
+    /** Returns why a drained group cannot be removed yet: the log of a move's target lacks the writes from before its copy. */
+    public Optional<String> awaitArchivedLog(long requestId, int groupId) {
+        Group group = state.getGroups().get(groupId);
+        if (activity == null || group == null || !group.isServing() || !group.getShardIds().isEmpty()) {
+            return Optional.empty();
+        }
+        BackupRun run = activity.run;
+        if (run != null) {
+            Removal removal = activity.removalsByGroupId.get(groupId);
+            if (removal == null || removal.requestId() != requestId) {
+                removal = new Removal(requestId, run.requestRound());
+                activity.removalsByGroupId.put(groupId, removal);
+            }
+            if (run.getArchivedRoundNumber(groupId) >= removal.roundNumber()) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of("the backup has yet to archive the last writes of groupId=" + groupId
+                + "; see 'backup status'");
     }
 
     public BackupStatus getStatus() {
         if (activity == null) {
-            return new BackupStatus(settings, 0, 0, false, 0, "");
+            return new BackupStatus(settings, 0, 0, false, 0, originalUrl.isEmpty() ? "" : describeMissingBackup());
         }
         BackupRun run = activity.run;
         int missingCount = run == null ? 0 : run.countMissingCheckpoints();
@@ -151,18 +186,25 @@ public final class BackupManager {
     }
 
     public boolean isLate() {
-        return getAgeMillis() > settings.intervalMillis() + LATENESS_MARGIN_MILLIS;
+        return !originalUrl.isEmpty() || getAgeMillis() > settings.intervalMillis() + LATENESS_MARGIN_MILLIS;
     }
 
     public List<String> listProblems() {
         if (!isLate()) {
             return List.of();
+        } else if (!originalUrl.isEmpty()) {
+            return List.of(describeMissingBackup());
         }
         BackupStatus status = getStatus();
         return List.of("the backup has had no restore point for " + getAgeMillis() / 1000 + " s: "
                 + (status.problem().isEmpty()
                         ? status.missingCheckpointCount() + " shards await their checkpoints"
                         : status.problem()));
+    }
+
+    private String describeMissingBackup() {
+        return "this restored cluster has no backup, and its original had one to url=" + originalUrl
+                + "; run 'backup start', or 'backup stop' if it needs none";
     }
 
     private void checkStart(AdminCommand.StartBackup command) throws AdminCommandException {
@@ -201,18 +243,22 @@ public final class BackupManager {
             activity.context.stopTasks();
         }
         settings = newSettings;
-        activity = settings.isRunning() ? new Activity(new BackupContext(context, state, settings)) : null;
-        if (activity != null) {
-            sendNotices(activity);
-        }
+        originalUrl = "";
+        activity = settings.isRunning()
+                ? new Activity(new BackupContext(context, state, settings), () -> applySettings(settings))
+                : null;
+        sendNotices();
     }
 
-    private void sendNotices(Activity current) {
+    private void sendNotices() {
+        BackupRun run = activity == null ? null : activity.run;
         for (Group group : state.getGroups().values()) {
             BackupNotice notice =
-                    new BackupNotice(settings, current.run == null ? 0 : current.run.getArchivedIndex(group.id));
+                    new BackupNotice(settings, run == null ? 0 : run.getArchivedIndex(group.id));
             group.listNodes(Node::isActive).forEach(member -> member.sendMessage(notice));
         }
-        current.context.scheduleTask(NOTICE_INTERVAL_MILLIS, () -> sendNotices(current));
+        if (activity != null) {
+            activity.context.scheduleTask(NOTICE_INTERVAL_MILLIS, this::sendNotices);
+        }
     }
 }

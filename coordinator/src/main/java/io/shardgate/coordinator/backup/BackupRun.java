@@ -29,6 +29,10 @@ final class BackupRun {
     private final ShardChains chains;
     private final CheckpointScheduler checkpoints;
     private final Map<Integer, Long> uploadedIndexes = new TreeMap<>();
+
+    /** The last round whose point has every write that the group had committed at its cut. */
+    private final Map<Integer, Long> archivedRoundNumbers = new TreeMap<>();
+
     private Map<Integer, Long> archivedIndexes;
     private long roundNumber;
     private long roundStartMillis;
@@ -47,6 +51,11 @@ final class BackupRun {
         }
 
         void startUploads() {
+            String obstacle = cut.groups().isEmpty() ? describeCutProblem() : catalog.findForeignWrites(cut);
+            if (!obstacle.isEmpty()) {
+                endRound(obstacle);
+                return;
+            }
             boolean isFirstRound = uploadedIndexes.isEmpty();
             cut.groups().forEach((groupId, groupCut) -> {
                 Group group = context.state.getGroups().get(groupId);
@@ -97,6 +106,11 @@ final class BackupRun {
                     indexes,
                     () -> {
                         archivedIndexes = indexes;
+                        cut.groups().forEach((groupId, groupCut) -> {
+                            if (getArchivedIndex(groupId) == groupCut.commitIndex()) {
+                                archivedRoundNumbers.put(groupId, roundNumber);
+                            }
+                        });
                         checkpoints.handleRoundEnd();
                         endRound(failure.isEmpty() ? describeCutProblem() : failure);
                     },
@@ -138,6 +152,17 @@ final class BackupRun {
 
     long getArchivedIndex(int groupId) {
         return archivedIndexes.getOrDefault(groupId, 0L);
+    }
+
+    long getArchivedRoundNumber(int groupId) {
+        return archivedRoundNumbers.getOrDefault(groupId, 0L);
+    }
+
+    /** Starts a round like {@link #startRound}, and returns its number. */
+    long requestRound() {
+        long nextNumber = roundNumber + 1;
+        startRound();
+        return nextNumber;
     }
 
     int countMissingCheckpoints() {

@@ -1,5 +1,9 @@
 package io.shardgate.coordinator.backup;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.topology.PoolDefinition;
@@ -37,5 +41,29 @@ record ClusterCut(
                         shard,
                         (first, second) -> second.sequence() > first.sequence() ? second : first));
         return shards.values();
+    }
+
+    /**
+     * Returns whether {@code point} has writes that this cluster lacks without a forced recovery. Nothing else loses a committed
+     * write, so they are of a copy of the directories, or from before the directories were copied back.
+     */
+    boolean lacksWritesOf(RestorePoint point) {
+        Map<Integer, ShardChain> chains =
+                point.shards().stream().collect(Collectors.toMap(ShardChain::shardId, chain -> chain));
+        return listShards().stream()
+                .filter(ShardCut::isOwner)
+                .anyMatch(shard -> ShardIds.streamPath(shard.shardId())
+                        .boxed()
+                        .flatMap(shardId -> Stream.ofNullable(chains.get(shardId)))
+                        .anyMatch(chain -> lacksEndOf(chain, shard)));
+    }
+
+    private static boolean lacksEndOf(ShardChain chain, ShardCut shard) {
+        boolean isAbsent = shard.sequence() < chain.sequence()
+                || shard.lostRanges().stream()
+                        .anyMatch(range -> range.first() <= chain.sequence() && chain.sequence() <= range.last());
+        return isAbsent
+                && shard.lostRanges().stream()
+                        .allMatch(range -> range.isRestart() || chain.lostRanges().contains(range));
     }
 }

@@ -57,7 +57,7 @@ final class GroupUpload {
                 handleReply(createFailure(
                         UploadState.FAILED, problem.isEmpty() ? "the upload makes no progress" : problem));
             } else {
-                member.sendMessage(new UploadRequest(uploadId, term, context.settings, content));
+                member.sendMessage(new UploadRequest(uploadId, term, context.settings, content, context.lastPointName));
                 context.scheduleTask(POLL_INTERVAL_MILLIS, this::pollMember);
             }
         }

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.backup;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.shardgate.backup.Retention;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -26,8 +28,13 @@ final class PointCatalog {
     private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint) {}
 
     private final BackupContext context;
+    private final Runnable changeListener;
+
+    /** The known points with the last number, and the later ones whose writes may have taken effect. */
+    private final Set<PointName> recentNames = new HashSet<>();
+
     private @Nullable RestorePoint lastPoint;
-    private long lastNumber;
+    private @Nullable PointName lastName;
     private long earliestMillis;
     private long latestMillis;
     private boolean hasOwnRestorePoint;
@@ -37,8 +44,10 @@ final class PointCatalog {
 
     private String problem = "";
 
-    PointCatalog(BackupContext context) {
+    /** {@code changeListener} runs instead of a write if the archive is no longer the one that was loaded. */
+    PointCatalog(BackupContext context, Runnable changeListener) {
         this.context = context;
+        this.changeListener = changeListener;
         this.progressMillis = context.getMillis();
     }
 
@@ -49,8 +58,6 @@ final class PointCatalog {
                 listing -> {
                     lastPoint = listing.lastPoint();
                     listing.names().forEach(this::recordName);
-                    hasOwnRestorePoint = findContinuedPoint().isPresent()
-                            && listing.names().getLast().isConsistent();
                     if (findContinuedPoint().isPresent() && latestMillis > 0) {
                         progressMillis = context.getMillis()
                                 - Math.max(0, context.coordinator.getWallClockMillis() - latestMillis);
@@ -69,6 +76,15 @@ final class PointCatalog {
         return Optional.ofNullable(lastPoint).filter(point -> point.backupId() == context.settings.backupId());
     }
 
+    /** Returns why this cluster must not continue the last point, or an empty string. */
+    String findForeignWrites(ClusterCut cut) {
+        return findContinuedPoint().filter(cut::lacksWritesOf).isEmpty()
+                ? ""
+                : "point=" + context.lastPointName + " has writes that this cluster has never had, so a copy of its"
+                        + " directories has run, or they were copied back. In a copy, run 'backup stop'. In the"
+                        + " original, stop any copy, and run 'backup stop' and 'backup start'";
+    }
+
     void writePoint(
             ClusterCut cut,
             PointName.Kind kind,
@@ -76,7 +92,8 @@ final class PointCatalog {
             Map<Integer, Long> logIndexes,
             Runnable callback,
             Consumer<String> failureCallback) {
-        PointName name = new PointName(lastNumber + 1, Math.max(1, cut.timeMillis()), kind);
+        PointName previous = lastName;
+        PointName name = new PointName(previous == null ? 1 : previous.number() + 1, Math.max(1, cut.timeMillis()), kind);
         RestorePoint point = new RestorePoint(
                 context.settings.backupId(),
                 context.coordinator.writer.getFormatLevel(),
@@ -86,12 +103,22 @@ final class PointCatalog {
                         .map(log -> new ArchivedLog(log.getKey(), log.getValue()))
                         .toList(),
                 lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber());
+        Set<PointName> ownNames = Set.copyOf(recentNames);
+        recentNames.add(name);
         context.callArchive(
                 archive -> {
-                    archive.writePoint(name, point);
-                    return true;
+                    boolean isContinuous = canContinue(archive, previous, ownNames);
+                    if (isContinuous) {
+                        archive.writePoint(name, point);
+                    }
+                    return isContinuous;
                 },
-                _ -> {
+                isWritten -> {
+                    if (!isWritten) {
+                        LOGGER.warn("the archive has changed since point={}; reading it again", context.lastPointName);
+                        changeListener.run();
+                        return;
+                    }
                     lastPoint = point;
                     recordName(name);
                     if (name.isConsistent()) {
@@ -121,9 +148,24 @@ final class PointCatalog {
                 reportedProblem);
     }
 
+    /**
+     * The chains need the objects of {@code previous}, which another file system or an earlier state of this one lacks. A later
+     * point that is none of {@code ownNames} is of another coordinator, or of another cluster with this ID.
+     */
+    private static boolean canContinue(ClusterArchive archive, @Nullable PointName previous, Set<PointName> ownNames)
+            throws IOException {
+        List<PointName> names = archive.listPoints(previous == null ? 0 : previous.number());
+        return (previous == null || names.contains(previous))
+                && (names.isEmpty() || ownNames.contains(names.getLast()));
+    }
+
     /** A damaged last point must not stop the backup, which then continues from new checkpoints. */
     private static Listing readListing(ClusterArchive archive) throws IOException {
         List<PointName> names = archive.listPoints();
+        if (names.isEmpty()) {
+            // Release 0.3.0 wrote the marker without it.
+            archive.createDirectory();
+        }
         try {
             return new Listing(names, names.isEmpty() ? null : archive.readPoint(names.getLast()));
         } catch (DamagedArchiveException e) {
@@ -139,7 +181,10 @@ final class PointCatalog {
     }
 
     private void recordName(PointName name) {
-        lastNumber = name.number();
+        lastName = name;
+        recentNames.removeIf(recent -> recent.number() < name.number());
+        recentNames.add(name);
+        context.lastPointName = name.formatName();
         if (name.isConsistent()) {
             latestMillis = name.timeMillis();
             earliestMillis = earliestMillis == 0 ? latestMillis : earliestMillis;

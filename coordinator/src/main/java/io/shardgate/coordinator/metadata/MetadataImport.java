@@ -109,7 +109,8 @@ public final class MetadataImport {
                         stored.shardPins(),
                         stored.primaryPins(),
                         stored.appointments(),
-                        stored.lostRanges())
+                        stored.lostRanges(),
+                        stored.backup().version() == 0 ? List.of() : List.of(new BackupRecord(stored.backup())))
                 .flatMap(List::stream);
     }
 }

@@ -14,7 +14,7 @@ public sealed interface BackupMessage extends Message {
     record BackupNotice(
             @Tag(1) BackupSettings settings, @Tag(2) long archivedIndex) implements BackupMessage {}
 
-    /** From a member whose notices have ceased, because the backup has stopped or the metadata was lost. */
+    /** From a member whose notices have ceased, and before each {@link CutReply}, so that no round runs under outdated settings. */
     @Tag(value = 481, level = 4)
     record BackupReport(@Tag(1) BackupSettings settings) implements BackupMessage {}
 
@@ -60,13 +60,15 @@ public sealed interface BackupMessage extends Message {
     /**
      * Starts an upload on a member of {@code term}, or asks for its {@link UploadReply}. It replaces any other upload of its kind.
      * An upload ends if the request is not repeated.
+     *
+     * @param pointName the last point, or empty. A member that does not find it has another archive than the coordinator
      */
     @Tag(value = 484, level = 4)
     record UploadRequest(
             @Tag(1) long uploadId,
             @Tag(2) long term,
             @Tag(3) BackupSettings settings,
-            @Tag(4) UploadContent content) implements BackupMessage {}
+            @Tag(4) UploadContent content, @Tag(5) String pointName) implements BackupMessage {}
 
     sealed interface UploadContent {}
 

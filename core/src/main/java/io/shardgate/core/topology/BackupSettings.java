@@ -3,12 +3,12 @@ package io.shardgate.core.topology;
 import io.shardgate.core.codec.Tag;
 
 /**
- * The configuration of a cluster's continuous backup. The nodes keep a copy in memory, from which lost metadata is repaired.
+ * The configuration of a cluster's continuous backup. Each member stores a copy, from which old or lost metadata is repaired.
  *
  * @param clusterId the only cluster that may use these settings; a restored copy of the metadata must not
  * @param version increases with each change
  * @param backupId random; it changes when a stopped backup starts again
- * @param url empty while the backup is stopped
+ * @param url empty while the backup is stopped, which keeps the other options for its next start
  * @param checkpointBytesPerSecond the rate at which each group reads rows for checkpoints
  */
 public record BackupSettings(
@@ -20,6 +20,11 @@ public record BackupSettings(
         @Tag(6) long retentionMillis,
         @Tag(7) long checkpointBytesPerSecond) {
     public static final BackupSettings NONE = new BackupSettings(0, 0, 0, "", 0, 0, 0);
+
+    public BackupSettings createStopped(long newClusterId, long newVersion) {
+        return new BackupSettings(
+                newClusterId, newVersion, 0, "", intervalMillis, retentionMillis, checkpointBytesPerSecond);
+    }
 
     public boolean isRunning() {
         return !url.isEmpty();

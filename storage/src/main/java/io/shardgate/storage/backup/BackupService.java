@@ -32,7 +32,7 @@ public final class BackupService {
     private final CutResponder cuts;
     private final MemberDownload download;
     private final Consumer<Message> coordinator;
-    private BackupSettings settings = BackupSettings.NONE;
+    private final SavedBackupSettings saved;
     private long archivedIndex;
     private long reportDeadlineNanos;
     private @Nullable Upload logUpload;
@@ -54,18 +54,23 @@ public final class BackupService {
         this.cuts = new CutResponder(node, data, roles);
         this.download = new MemberDownload(node, data, stores);
         this.coordinator = coordinator;
+        this.saved = new SavedBackupSettings(node, data.member().getClusterId());
+        this.reportDeadlineNanos = node.getNanoTime();
     }
 
     /** {@code moves} is present on a serving primary. */
     public void handleMessage(Peer sender, BackupMessage message, @Nullable ShardAccess moves) {
         switch (message) {
             case BackupNotice notice
-            when notice.settings().version() >= settings.version() -> {
-                settings = notice.settings();
+            when notice.settings().version() >= saved.getSettings().version() -> {
+                saved.saveSettings(notice.settings());
                 archivedIndex = notice.archivedIndex();
                 reportDeadlineNanos = context.node().getNanoTime() + NOTICE_TIMEOUT_NANOS;
             }
-            case CutRequest request -> cuts.handleRequest(sender, request, moves);
+            case CutRequest request -> {
+                reportSettings(sender::sendMessage);
+                cuts.handleRequest(sender, request, moves);
+            }
             case UploadRequest request -> handleUploadRequest(sender, request);
             case DownloadRequest request
             when request.clusterId() == context.data().member().getClusterId() ->
@@ -77,20 +82,27 @@ public final class BackupService {
 
     /** Returns the first log index that the backup needs. */
     public long getRetainedIndex() {
-        return settings.isRunning() ? context.data().log().limitFollowerPin(archivedIndex + 1) : Long.MAX_VALUE;
+        return saved.getSettings().isRunning() ? context.data().log().limitFollowerPin(archivedIndex + 1) : Long.MAX_VALUE;
     }
 
     public void handleCommit() {
-        if (settings.isRunning()) {
+        if (saved.getSettings().isRunning()) {
             context.commitTimes().recordCommit(context.data().state().getCommitIndex());
         }
     }
 
     public void handleTick() {
         context.commitTimes().discardBefore(getRetainedIndex());
-        if (settings.isRunning() && context.node().getNanoTime() - reportDeadlineNanos > 0) {
+        if (context.node().getNanoTime() - reportDeadlineNanos > 0) {
             reportDeadlineNanos = context.node().getNanoTime() + SECOND;
-            coordinator.accept(new BackupReport(settings));
+            reportSettings(coordinator);
+        }
+    }
+
+    /** Includes a stop, which old metadata would undo. */
+    private void reportSettings(Consumer<Message> receiver) {
+        if (saved.getSettings().version() > 0) {
+            receiver.accept(new BackupReport(saved.getSettings()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.storage.backup;
 
+import io.shardgate.backup.format.PointName;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -57,13 +58,11 @@ abstract class Upload {
     void releaseResources() {}
 
     final void startUpload() {
-        BackupSettings settings = request.settings();
         checkPolls();
-        callArchive(
-                () -> ClusterArchive.openArchive(context.stores(), settings.url(), settings.clusterId()), opened -> {
-                    archive = opened;
-                    readContent();
-                });
+        callArchive(this::openArchive, opened -> {
+            archive = opened;
+            readContent();
+        });
     }
 
     final long getUploadId() {
@@ -138,6 +137,17 @@ abstract class Upload {
             releaseResources();
             sendReply();
         }
+    }
+
+    private ClusterArchive openArchive() throws IOException {
+        BackupSettings settings = request.settings();
+        ClusterArchive opened = ClusterArchive.openArchive(context.stores(), settings.url(), settings.clusterId());
+        PointName point = PointName.parseName(request.pointName()).orElse(null);
+        if (point != null && !opened.hasPoint(point)) {
+            throw new IOException("url=" + settings.url() + " lacks point=" + request.pointName()
+                    + "; every process must reach the same archive");
+        }
+        return opened;
     }
 
     private void checkPolls() {

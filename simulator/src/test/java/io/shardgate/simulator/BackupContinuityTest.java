@@ -1,0 +1,142 @@
+package io.shardgate.simulator;
+
+import io.shardgate.backup.format.RestorePoint;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.message.BackupMessage.UploadReply;
+import io.shardgate.core.message.BackupMessage.UploadRequest;
+import io.shardgate.core.message.BackupMessage.UploadState;
+import io.shardgate.core.topology.BackupSettings;
+import io.shardgate.simulator.archive.SimulatedArchive;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** The backup keeps its settings and its chains, whatever the cluster or the archive loses. */
+class BackupContinuityTest {
+    private final Scenario scenario = new Scenario(2, 2);
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final ArchiveFixture backup = new ArchiveFixture(scenario);
+    private final NavigableMap<String, byte[]> objects = cluster.getArchive().getObjects();
+
+    @Test
+    void backupContinuesAfterTheMetadataIsLostAndEveryMemberRestarts() throws IOException {
+        BackupSettings settings = backup.fetchStatus().settings();
+        restartAll(Map.of());
+        scenario.submitDeposit();
+        backup.waitForRestorePoint();
+        assertThat(backup.fetchStatus().settings()).isEqualTo(settings);
+        assertThat(backup.readLastChain(0).sequence()).isEqualTo(scenario.getTokenSequence());
+    }
+
+    @Test
+    void stoppedBackupStaysStoppedUnderOldMetadata() throws IOException {
+        Map<String, byte[]> oldMetadata = cluster.getMetadata().copyContents();
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        scenario.runForMillis(500);
+        List<PointName> points = backup.archive.listPoints();
+        restartAll(oldMetadata);
+        scenario.runForMillis(10_000);
+        assertThat(backup.fetchStatus().settings().isRunning()).isFalse();
+        assertThat(backup.archive.listPoints()).isEqualTo(points);
+    }
+
+    @Test
+    void optionsOutlastAStopAndTheLossOfTheMetadata() {
+        long retentionMillis = backup.fetchStatus().settings().retentionMillis();
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        scenario.runForMillis(500);
+        restartAll(Map.of());
+        scenario.runForMillis(2_000);
+        assertThat(backup.fetchStatus().settings().retentionMillis()).isEqualTo(retentionMillis);
+    }
+
+    @Test
+    void repeatedStartWritesNoMarker() {
+        objects.clear();
+        assertThat(cluster.runCommand(
+                                new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, 3_600_000, 1_000_000),
+                                AdminResult.Failed.class)
+                        .reason())
+                .contains("lacks object=clusters/");
+        assertThat(objects).isEmpty();
+    }
+
+    /** The checker requires each new point to be restorable. */
+    @Test
+    void archiveThatReturnsToAnEarlierStateGetsRestorablePoints() {
+        Map<String, byte[]> earlierObjects = new TreeMap<>(objects);
+        scenario.submitDeposit();
+        backup.waitForRestorePoint();
+        objects.clear();
+        objects.putAll(earlierObjects);
+        backup.waitForRestorePoint();
+        backup.checker.checkRemainingPoints();
+    }
+
+    @Test
+    void backupStopsBehindANewPointOfAnotherCopy() throws IOException {
+        PointName last = backup.archive.listPoints().getLast();
+        RestorePoint point = backup.archive.readPoint(last);
+        PointName foreign = new PointName(last.number() + 5, last.timeMillis(), PointName.Kind.INCOMPLETE);
+        List<ShardChain> chains = List.of(new ShardChain(0, 1_000, 1_000, List.of(), null, 0));
+        backup.archive.writePoint(
+                foreign, new RestorePoint(point.backupId(), point.formatLevel(), List.of(), chains, List.of(), 0));
+        scenario.runForMillis(10_000);
+        assertThat(backup.archive.listPoints(last.number() + 2)).containsExactly(foreign);
+        assertThat(backup.fetchStatus().problem()).contains("writes that this cluster has never had");
+    }
+
+    @Test
+    void memberUploadsOnlyBesideTheLastPoint() {
+        Fault delay = scenario.network.holdMessages(Scenario.hasType(UploadRequest.class));
+        scenario.submitDeposit();
+        scenario.runUntilSent(envelope ->
+                envelope.message() instanceof UploadRequest request && request.content() instanceof LogContent);
+        objects.keySet().removeIf(name -> name.contains("/points/"));
+        List<Envelope> completions = scenario.recordMessages(
+                envelope -> envelope.message() instanceof UploadReply reply && reply.state() == UploadState.COMPLETED);
+        delay.endFault();
+        scenario.runForMillis(1_000);
+        assertThat(completions).isEmpty();
+        backup.waitForRestorePoint();
+    }
+
+    @Test
+    void groupIsRemovedOnlyAfterItsWritesAreArchived() throws IOException {
+        cluster.getArchive().setFailureProbability(1);
+        ShardChain formerChain = backup.readLastChain(0);
+        scenario.submitDeposit();
+        scenario.completeMove(0, 1);
+        List<AdminResult> results = new ArrayList<>();
+        cluster.getAdmin().sendCommand(new AdminCommand.RemoveGroup(0), 60 * SECOND, results::add);
+        scenario.runForMillis(8_000);
+        cluster.getArchive().setFailureProbability(0);
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
+        cluster.getGroupHosts(0).forEach(Host::killProcess);
+        backup.waitForRestorePoint();
+        assertThat(backup.readLastChain(0).checkpoint()).isEqualTo(formerChain.checkpoint());
+    }
+
+    private void restartAll(Map<String, byte[]> metadata) {
+        cluster.getCoordinators().forEach(Host::killProcess);
+        cluster.listStorageHosts().forEach(Host::killProcess);
+        cluster.getMetadata().restoreContents(metadata);
+        cluster.getHosts().forEach(Host::startProcess);
+        cluster.waitUntilHealthy();
+    }
+}
