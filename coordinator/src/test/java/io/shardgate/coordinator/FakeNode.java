@@ -157,7 +157,8 @@ final class FakeNode extends RecordingPeer {
                 !isEarlierRelease,
                 0,
                 null,
-                shardBaseIndex));
+                shardBaseIndex,
+                FormatLevels.MAX_SUPPORTED));
     }
 
     @Override

@@ -83,6 +83,35 @@ class FormatLevelTest {
         }
     }
 
+    @Test
+    void refusesBesideAnEarlierRouterThatIsPausedDuringAnElection() {
+        servers.forEach(host -> restartWithLevel(host, NEXT_LEVEL));
+        scenario.submitDeposit();
+        cluster.getRouters().forEach(router -> router.setPaused(true));
+        cluster.getCoordinators().forEach(host -> startWithLevel(host, NEXT_LEVEL));
+
+        AdminResult result = requestUpgrade();
+        cluster.getRouters().forEach(router -> router.setPaused(false));
+
+        assertThat(result.toString()).contains("needs a later release on the routers that are connected to storage");
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    void refusesBesideAnIdleEarlierRouterThatFindsTheElectedCoordinatorLate() {
+        servers.forEach(host -> restartWithLevel(host, NEXT_LEVEL));
+        cluster.getRouters().forEach(router -> restartWithLevel(router, CURRENT_LEVEL));
+        Fault isolation = scenario.network.isolateHosts(cluster.getRouters());
+        servers.forEach(host -> startWithLevel(host, NEXT_LEVEL));
+
+        List<AdminResult> results = startUpgrade();
+        scenario.runForMillis(3_000);
+        isolation.endFault();
+
+        assertThat(scenario.awaitFirst(results).toString()).contains("needs a later release on the routers");
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(CURRENT_LEVEL);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void waitsForStoppedProcess(boolean isCoordinator) {

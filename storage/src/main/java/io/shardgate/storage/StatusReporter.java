@@ -135,7 +135,8 @@ final class StatusReporter {
                 true,
                 member.getContinuity().getContinuityId(),
                 member.getContinuity().findMissingLogEnd(),
-                shardBaseIndex);
+                shardBaseIndex,
+                context.environment().getCommonFormatLevel());
     }
 
     void reportReadLoad() {

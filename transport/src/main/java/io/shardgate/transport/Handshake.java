@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.AttributeKey;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.transport.Greeting.ServerName;
@@ -37,6 +38,9 @@ abstract class Handshake extends ByteToMessageDecoder {
     private static final int VERSION_INDEX = 4;
     private static final int LENGTH_INDEX = 6;
     private static final int HEADER_BYTES = 8;
+    /** The newest format level of the cluster's process at the other end. Absent until the handshake has succeeded. */
+    static final AttributeKey<Integer> REMOTE_FORMAT_LEVEL = AttributeKey.valueOf("remoteFormatLevel");
+
     private static final int MAX_GREETING_BYTES = 16 << 10;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -194,6 +198,9 @@ abstract class Handshake extends ByteToMessageDecoder {
         String remoteNodeId = requireNonNull(decodedGreeting).linkFaultNodeId();
         if (!remoteNodeId.isEmpty() && !identity.getLinkFaultNodeId().isEmpty()) {
             context.pipeline().addAfter(context.name(), "link-fault", new LinkFaultFilter(identity, remoteNodeId));
+        }
+        if (role == ConnectionRole.PROCESS) {
+            context.channel().attr(REMOTE_FORMAT_LEVEL).set(decodedGreeting.maxFormatLevel());
         }
         context.fireUserEventTriggered(role);
         context.pipeline().remove(this);

@@ -156,6 +156,18 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         return new HostPort(address.host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
     }
 
+    @Override
+    public int getCommonFormatLevel() {
+        int commonLevel = getMaxFormatLevel();
+        for (Channel channel : acceptedChannels) {
+            Integer remoteLevel = channel.attr(Handshake.REMOTE_FORMAT_LEVEL).get();
+            if (remoteLevel != null) {
+                commonLevel = Math.min(commonLevel, remoteLevel);
+            }
+        }
+        return commonLevel;
+    }
+
     /** Sets the list in a coordinator's greeting. A change closes the accepted connections, so that each client receives it. */
     public void announceCoordinators(CoordinatorAddresses addresses) {
         execute(() -> {

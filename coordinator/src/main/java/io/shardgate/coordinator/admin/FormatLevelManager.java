@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -106,6 +107,8 @@ public final class FormatLevelManager {
             } else if (!missing.isEmpty()) {
                 return new Pending("every member and coordinator must be running, but these are not: "
                         + String.join(", ", missing));
+            } else if (context.getMillis() < GroupSupervisor.ROUTER_DISCOVERY_MILLIS) {
+                return new Pending("the routers are still connecting to the newly elected coordinator");
             }
             raiseLevel(targetLevel, "requested by an operator");
         }
@@ -155,7 +158,18 @@ public final class FormatLevelManager {
         if (routerConnectionCount > 0) {
             names.add("the routers of " + routerConnectionCount + " connections");
         }
-        return List.copyOf(names);
+        return names.isEmpty() ? listOutdatedClients(targetLevel) : List.copyOf(names);
+    }
+
+    /** Finds the routers that have not subscribed, because they are paused or cannot reach this coordinator. */
+    private List<String> listOutdatedClients(int targetLevel) {
+        Stream<String> serverIds = Stream.concat(
+                Stream.of(context.settings.nodeId()).filter(_ -> context.getCommonFormatLevel() < targetLevel),
+                listRunningNodes()
+                        .filter(node -> node.getHeartbeat().commonFormatLevel() != 0
+                                && node.getHeartbeat().commonFormatLevel() < targetLevel)
+                        .map(Node::getId));
+        return serverIds.limit(1).map(nodeId -> "the routers that are connected to " + nodeId).toList();
     }
 
     /** A stopped process may start again with any release, whatever it reported before. */

@@ -47,7 +47,7 @@ public final class GroupSupervisor {
     private static final long MAX_BACKOFF_MILLIS = 4_000;
 
     /** The time after an election in which every reachable router subscribes. */
-    static final long ROUTER_DISCOVERY_MILLIS = 5_500;
+    public static final long ROUTER_DISCOVERY_MILLIS = 5_500;
 
     /** @param requestId the administrative request, or 0 for an automatic switchover */
     private record Switchover(long requestId, long term, String nodeId, long deadlineMillis, String reason) {}

@@ -65,6 +65,10 @@ public final class CoordinatorContext {
         return environment.getMaxFormatLevel();
     }
 
+    public int getCommonFormatLevel() {
+        return environment.getCommonFormatLevel();
+    }
+
     public long getWallClockMillis() {
         return environment.getWallClockMillis();
     }

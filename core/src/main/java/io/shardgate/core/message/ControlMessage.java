@@ -55,6 +55,7 @@ public sealed interface ControlMessage extends Message {
      * @param missingLogEnd an entry that an earlier process had made durable, and that the log did not reach at the
      *     start; absent once the log is verified
      * @param shardBaseIndex if positive, {@code shards} omits the former shards, ended moves and lost ranges that no later entry has changed
+     * @param commonFormatLevel the newest level that the process and all its connected clients support; 0 from an earlier release
      */
     @Tag(70)
     record Heartbeat(
@@ -98,7 +99,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(29) boolean excludesBlankFollowers,
             @Tag(66) long continuityId,
             @Tag(67) @Nullable LogPosition missingLogEnd,
-            @Tag(140) long shardBaseIndex)
+            @Tag(140) long shardBaseIndex,
+            @Tag(141) int commonFormatLevel)
             implements ControlMessage {}
 
     /**

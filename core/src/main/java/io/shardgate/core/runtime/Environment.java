@@ -88,6 +88,11 @@ public interface Environment {
         return FormatLevels.MAX_SUPPORTED;
     }
 
+    /** Returns the newest format level that this process and every process with a connection to it support. */
+    default int getCommonFormatLevel() {
+        return getMaxFormatLevel();
+    }
+
     /** Returns the zone and region with which this process was started. */
     default Location getLocation() {
         return Location.UNKNOWN;

@@ -206,7 +206,8 @@ final class SyntheticNode implements StateMachine {
                 true,
                 incarnation,
                 null,
-                0);
+                0,
+                FormatLevels.MAX_SUPPORTED);
         if (elected != null) {
             elected.sendMessage(heartbeat);
         } else {

@@ -8,6 +8,7 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. The two ends close independently, so a message may arrive after its sender's disconnect. */
@@ -64,6 +65,13 @@ final class Endpoint implements Peer {
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    /** Returns the newest format level of the cluster's process that has opened this connection, if this is its other end. */
+    OptionalInt findClientFormatLevel() {
+        return outboundPeer == null && remote != null && !(remoteHost instanceof ClientHost)
+                ? OptionalInt.of(remote.process.getMaxFormatLevel())
+                : OptionalInt.empty();
     }
 
     Host getRemoteHost() {

@@ -231,6 +231,15 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public int getCommonFormatLevel() {
+        int commonLevel = maxFormatLevel;
+        for (Endpoint endpoint : endpoints) {
+            commonLevel = Math.min(commonLevel, endpoint.findClientFormatLevel().orElse(commonLevel));
+        }
+        return commonLevel;
+    }
+
+    @Override
     public String getNodeId() {
         return host.getNodeId();
     }
