@@ -196,6 +196,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public List<byte[]> readOtherContinuityRecords(long diskId) {
+        return callOperation(
+                "read the continuity records of other paths",
+                () -> continuityDirectory.readOtherRecords(dataDirectory.getRoot(), diskId));
+    }
+
+    @Override
     public void writeContinuityRecord(long diskId, byte[] content) {
         runOperation(
                 "write the continuity record", () -> openContinuityFile(diskId).writeContent(content));

@@ -136,6 +136,35 @@ class ContinuityRecordTest {
     }
 
     @Test
+    void oldDisksAtOtherPathsStopTheGroup() {
+        staleFollower.killProcess();
+        scenario.runForMillis(3_000);
+        Map<StorageHost, DiskImage> oldImagesByHost = Map.of(
+                primary, primary.getImage().createCopy(),
+                follower, follower.getImage().createCopy());
+        commitWriteAndKill(follower);
+        for (StorageHost holder : List.of(primary, follower)) {
+            holder.moveDataDirectory();
+            holder.replaceImage(oldImagesByHost.get(holder));
+        }
+
+        members.forEach(Host::startProcess);
+
+        assertGroupIsStopped();
+        assertThat(runRefusedResume()).contains("has started on an old disk");
+    }
+
+    @Test
+    void currentDisksAtOtherPathsResume() {
+        commitWriteAndKill(follower);
+        members.forEach(StorageHost::moveDataDirectory);
+
+        members.forEach(Host::startProcess);
+
+        assertWriteIsKept();
+    }
+
+    @Test
     void operatorCannotResumeBelowTheMissingEntryOfAThirdMember() {
         List<DiskImage> oldImages =
                 members.stream().map(host -> host.getImage().createCopy()).toList();

@@ -68,12 +68,6 @@ public final class CoordinatorDirectory {
                 .toList();
     }
 
-    /** Returns the addresses that the coordinators have announced, or else the configured ones, as with an external ZooKeeper ensemble. */
-    synchronized List<String> getMemberAddresses() {
-        Entry entry = entries.getFirst();
-        return entry.memberAddresses().isEmpty() ? entry.dialAddresses() : entry.memberAddresses();
-    }
-
     /** Records the list of the authenticated coordinator at {@code address}, or throws if it is another cluster's. */
     synchronized void acceptCoordinator(String address, CoordinatorAddresses announced) throws HandshakeException {
         if (announced.current().isEmpty()) {

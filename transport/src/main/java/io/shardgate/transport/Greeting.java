@@ -22,17 +22,15 @@ record Greeting(
         @Tag(7) CoordinatorAddresses coordinators,
         @Tag(20) String linkFaultNodeId) {
     /**
-     * Identifies the accepting side independently of its address.
+     * Identifies the accepting side independently of its address. Release 0.3.0 also sends the tag 60, which must not be reused.
      *
      * @param nodeId empty for a coordinator
      * @param clusterId 0 if unknown
      * @param coordinatorIncarnations see {@link ProcessIdentity}
-     * @param coordinatorAddresses those of the connecting process; release 0.2.0 sends none
      */
     record ServerName(
             @Tag(1) Service service,
             @Tag(2) String nodeId,
             @Tag(3) long clusterId,
-            @Tag(4) List<Long> coordinatorIncarnations,
-            @Tag(60) List<String> coordinatorAddresses) {}
+            @Tag(4) List<Long> coordinatorIncarnations) {}
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The cluster ID separates a restored cluster from its original. A copy that was started without a restore has the original's IDs, secrets
  * and stored addresses, so a storage node also requires a coordinator in common with its client: the same process, which announces a random
- * incarnation, or most of the same announced addresses. The {@link CoordinatorDirectory} decides which coordinators count.
+ * incarnation. Equal addresses prove nothing, because a copy in another DNS scope has them too. The {@link CoordinatorDirectory} decides which coordinators count.
  */
 public final class ProcessIdentity {
     /** The former incarnations keep a process connected that has been cut off while the coordinators restarted. */
@@ -106,14 +106,13 @@ public final class ProcessIdentity {
                 target.service(),
                 target.nodeId(),
                 clusterId,
-                listCoordinatorIncarnations(),
-                listCoordinatorAddresses());
+                listCoordinatorIncarnations());
     }
 
     /** Returns what a client learns before it has authenticated, which excludes the node ID and the cluster ID. */
     ServerName announceServer(Service service) {
         return new ServerName(
-                service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of(), List.of());
+                service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of());
     }
 
     /** Returns whether the port of {@code service} is the {@code expected} server, or else the difference. */
@@ -129,14 +128,8 @@ public final class ProcessIdentity {
             return Status.OTHER_CLUSTER;
         }
         List<Long> incarnations = listCoordinatorIncarnations();
-        List<String> addresses = listCoordinatorAddresses();
         boolean hasSameCoordinators = incarnations.equals(expected.coordinatorIncarnations())
-                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations())
-                || 2
-                                * addresses.stream()
-                                        .filter(expected.coordinatorAddresses()::contains)
-                                        .count()
-                        > addresses.size();
+                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations());
         return hasSameCoordinators ? Status.ACCEPTED : Status.OTHER_COORDINATORS;
     }
 
@@ -146,7 +139,4 @@ public final class ProcessIdentity {
                 .toList();
     }
 
-    private List<String> listCoordinatorAddresses() {
-        return directory == null ? List.of() : directory.getMemberAddresses();
-    }
 }

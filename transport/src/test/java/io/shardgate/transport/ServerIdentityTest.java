@@ -82,22 +82,27 @@ class ServerIdentityTest {
                 .containsExactly(Status.ACCEPTED, Status.OTHER_COORDINATORS, Status.ACCEPTED, Status.ACCEPTED);
     }
 
-    /** The router may have missed a replacement, and a copy may have a retired address of its original. */
-    @ParameterizedTest
-    @CsvSource({"c0:1, c1:1, c2:1, ACCEPTED", "c0:1, c1:1, x2:1, ACCEPTED", "c0:1, x1:1, x2:1, OTHER_COORDINATORS"})
-    void restartedNodeAcceptsARouterThatKnowsOnlyFormerCoordinatorProcesses(
-            String firstAddress, String secondAddress, String thirdAddress, Status expectedStatus) {
-        ProcessIdentity restartedNode =
-                new ProcessIdentity(NODE_ID, CoordinatorDirectory.createInMemory(List.of("c0:1", "c1:1", "c2:1")));
+    @Test
+    void refusesTheRouterOfACopyWithTheSameCoordinatorAddresses() {
+        List<String> addresses = List.of("c0:1", "c1:1", "c2:1");
+        ProcessIdentity originalNode =
+                new ProcessIdentity(NODE_ID, CoordinatorDirectory.createInMemory(addresses));
         ProcessIdentity router = new ProcessIdentity(
-                "router-0", CoordinatorDirectory.createInMemory(List.of(firstAddress, secondAddress, thirdAddress)));
+                "router-0", CoordinatorDirectory.createInMemory(addresses));
         router.recordCoordinator("c0:1", createName(1));
-        restartedNode.recordCoordinator("c0:1", createName(2));
+        originalNode.recordCoordinator("c0:1", createName(2));
 
-        assertThat(restartedNode.compareServer(
+        assertThat(originalNode.compareServer(
                         Service.STORAGE,
                         router.getExpectedServer(new OutboundPeer.Target(Service.STORAGE, NODE_ID, "s0:1"))))
-                .isEqualTo(expectedStatus);
+                .isEqualTo(Status.OTHER_COORDINATORS);
+
+        // A router of the original that has missed the restarts is accepted once it has reached any coordinator.
+        router.recordCoordinator("c0:1", createName(2));
+        assertThat(originalNode.compareServer(
+                        Service.STORAGE,
+                        router.getExpectedServer(new OutboundPeer.Target(Service.STORAGE, NODE_ID, "s0:1"))))
+                .isEqualTo(Status.ACCEPTED);
     }
 
     @Test
@@ -126,7 +131,7 @@ class ServerIdentityTest {
     }
 
     private static ServerName createName(long coordinatorIncarnation) {
-        return new ServerName(Service.STORAGE, NODE_ID, 0, List.of(coordinatorIncarnation), List.of());
+        return new ServerName(Service.STORAGE, NODE_ID, 0, List.of(coordinatorIncarnation));
     }
 
     private Throwable awaitFailure(byte[] serverGreeting) throws Exception {

@@ -167,6 +167,7 @@ abstract class ReleasedDataTestBase {
 
     ClusterFixture openFixture(String name) throws IOException {
         ClusterFixture cluster = ClusterFixture.createUnstarted(format.basePort);
+        cluster.isolateContinuityRecords();
         format.extractArchive(name, cluster.getDirectory());
         return cluster;
     }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.file.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,14 +22,7 @@ class MemberContinuityTest extends EnsembleTestBase {
     void restartContinuesTheEpochOnlyOnAProvenDisk(int formatLevel, boolean isDiskOld, boolean isContinued)
             throws Exception {
         ZooKeeperSettings settings = startMember(0, 1, null, null).settings;
-        awaitElected(1);
-        try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {
-            client.start();
-            client.create()
-                    .forPath(
-                            FencedSession.METADATA_PATH + "/" + MetadataStore.FORMAT_KEY,
-                            StoredMetadata.encodeEntry(new FormatRecord(formatLevel), formatLevel));
-        }
+        storeFormatLevel(settings, formatLevel);
         Map<Path, byte[]> oldContentsByFile = new HashMap<>();
         for (Path file : DurableFiles.listDirectory(
                 EnsembleFile.getDirectory(settings.dataDirectory()).resolve("version-2"))) {
@@ -47,5 +42,32 @@ class MemberContinuityTest extends EnsembleTestBase {
         startCandidate(settings);
 
         assertThat(awaitElected(1).metadataEpoch == former.metadataEpoch).isEqualTo(isContinued);
+    }
+
+    @Test
+    void returnToAFormerDirectoryStartsANewEpoch() throws Exception {
+        ZooKeeperSettings settings = startMember(0, 1, null, null).settings;
+        storeFormatLevel(settings, FormatLevels.COORDINATOR_CONTINUITY);
+        writeEntries(1, Map.of("key", "value"));
+        TestCandidate former = awaitElected(1);
+        stopCandidate(former);
+        TestCandidate moved = startMember(0, 1, null, null);
+        writeEntries(1, Map.of("key", "later value"));
+        stopCandidate(moved);
+
+        startCandidate(settings);
+
+        assertThat(awaitElected(1).metadataEpoch).isNotEqualTo(former.metadataEpoch);
+    }
+
+    private void storeFormatLevel(ZooKeeperSettings settings, int formatLevel) throws Exception {
+        awaitElected(1);
+        try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {
+            client.start();
+            client.create()
+                    .forPath(
+                            FencedSession.METADATA_PATH + "/" + MetadataStore.FORMAT_KEY,
+                            StoredMetadata.encodeEntry(new FormatRecord(formatLevel), formatLevel));
+        }
     }
 }

@@ -42,7 +42,10 @@ public interface Disk {
      */
     byte @Nullable [] readContinuityRecord(long diskId);
 
-    /** Replaces that record atomically. A reboot may erase it, but cannot undo the call otherwise. */
+    /** Returns what processes on this host wrote for {@code diskId} while its data directory, or a copy, had another path. */
+    List<byte[]> readOtherContinuityRecords(long diskId);
+
+    /** Replaces the record of this data directory atomically. A reboot may erase it, but cannot undo the call otherwise. */
     void writeContinuityRecord(long diskId, byte[] content);
 
     /** Opens the log and repairs a torn tail. What it contains is then durable. Called once. */

@@ -16,8 +16,11 @@ import java.lang.invoke.VarHandle;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,21 +67,39 @@ public final class ContinuityFile implements AutoCloseable {
         }
     }
 
-    /** Returns the data directory of the file at {@code path}, or null if that part of the file is damaged. */
+    /** Returns the data directory of the file at {@code path}, or null if that part is damaged or the file has been deleted. */
     static @Nullable Path readDataDirectory(Path path) throws IOException {
-        byte[] bytes = Files.readAllBytes(path);
-        int offset = Math.min(MAPPED_BYTES, bytes.length);
         try {
+            byte[] bytes = Files.readAllBytes(path);
+            int offset = Math.min(MAPPED_BYTES, bytes.length);
             return new File(URI.create(new String(bytes, offset, bytes.length - offset, UTF_8))).toPath();
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | NoSuchFileException e) {
             return null;
         }
     }
 
+    /** Returns whether the file at {@code path} exists, and no process has it open. */
+    static boolean isClosed(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, WRITE, NOFOLLOW_LINKS)) {
+            return channel.tryLock() != null;
+        } catch (NoSuchFileException | OverlappingFileLockException e) {
+            return false;
+        }
+    }
+
+    /** Like {@link #readContent()}, without the lock, so the file's process may still change the result. */
+    static byte @Nullable [] readContent(Path path) throws IOException {
+        return decodeCopies(MemorySegment.ofArray(Arrays.copyOf(Files.readAllBytes(path), MAPPED_BYTES)), path);
+    }
+
     /** Returns null if nothing was written, or if both copies are damaged. */
     public synchronized byte @Nullable [] readContent() {
+        return decodeCopies(mapping, path);
+    }
+
+    private static byte @Nullable [] decodeCopies(MemorySegment copies, Path path) {
         for (int offset = 0; offset < MAPPED_BYTES; offset += COPY_BYTES) {
-            ByteBuffer copy = mapping.asSlice(offset, COPY_BYTES).asByteBuffer();
+            ByteBuffer copy = copies.asSlice(offset, COPY_BYTES).asByteBuffer();
             int length = copy.getInt();
             if (length != 0) {
                 byte[] bytes = new byte[Math.clamp(length, 0, copy.remaining())];

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ContinuityDirectoryTest {
@@ -42,6 +43,54 @@ class ContinuityDirectoryTest {
         }
         assertThat(readRecord(Files.createSymbolicLink(root.resolve("link"), dataDirectory), DISK_ID))
                 .isEqualTo(CONTENT);
+    }
+
+    @Test
+    void findsTheRecordsOfADiskAtOtherPaths() throws IOException {
+        Path movedDirectory = Files.createDirectory(root.resolve("moved"));
+        writeRecord(dataDirectory, DISK_ID);
+        writeRecord(movedDirectory, DISK_ID);
+        writeRecord(dataDirectory, DISK_ID + 1);
+        Files.delete(dataDirectory);
+
+        assertThat(directory.readOtherRecords(movedDirectory, DISK_ID)).containsExactly(CONTENT);
+        assertThat(directory.readOtherRecords(movedDirectory, DISK_ID + 2)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"data, c0:1, true", "other, c1:1, true", "other, c0:1, false", "data, c1:1, false"})
+    void coordinatorDeletesTheRecordsThatItOutdates(String directoryName, String address, boolean isKept)
+            throws IOException {
+        writeCoordinatorRecord();
+        writeRecord(dataDirectory, DISK_ID);
+
+        directory
+                .openCoordinatorFile(Files.createDirectories(root.resolve(directoryName)), address)
+                .close();
+
+        assertThat(readCoordinatorRecord()).isEqualTo(isKept ? CONTENT : null);
+        assertThat(readRecord(dataDirectory, DISK_ID)).isEqualTo(CONTENT);
+    }
+
+    /** In two containers, one path names two directories. */
+    @Test
+    void runningCoordinatorsWithTheSamePathKeepTheirRecords() throws IOException {
+        try (ContinuityFile file = directory.openCoordinatorFile(dataDirectory, "c0:1");
+                ContinuityFile otherFile = directory.openCoordinatorFile(dataDirectory, "c1:1")) {
+            file.writeContent(CONTENT);
+            assertThat(otherFile.readContent()).isNull();
+        }
+
+        assertThat(readCoordinatorRecord()).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void coordinatorSharesNoProofWithThePreviousRelease() throws IOException {
+        writeCoordinatorRecord();
+        writeRecord(dataDirectory, 0);
+
+        assertThat(readCoordinatorRecord()).isNull();
+        assertThat(readRecord(dataDirectory, 0)).isNull();
     }
 
     @Test
@@ -114,6 +163,18 @@ class ContinuityDirectoryTest {
 
     private byte[] readRecord(Path owner, long diskId) throws IOException {
         try (ContinuityFile file = directory.openFile(owner, diskId)) {
+            return file.readContent();
+        }
+    }
+
+    private void writeCoordinatorRecord() throws IOException {
+        try (ContinuityFile file = directory.openCoordinatorFile(dataDirectory, "c0:1")) {
+            file.writeContent(CONTENT);
+        }
+    }
+
+    private byte[] readCoordinatorRecord() throws IOException {
+        try (ContinuityFile file = directory.openCoordinatorFile(dataDirectory, "c0:1")) {
             return file.readContent();
         }
     }

@@ -12,6 +12,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public abstract class DiskHost extends Host {
     final DiskSettings diskSettings;
     final List<DiskObserver> diskObservers;
     final Map<Long, byte[]> continuityRecordsByDiskId = new HashMap<>();
+    final List<Map<Long, byte[]>> recordsOfFormerPaths = new ArrayList<>();
     DiskImage image = new DiskImage();
     double writeFailureProbability;
     double copyFailureProbability;
@@ -60,19 +62,31 @@ public abstract class DiskHost extends Host {
     /** Stops the process, and erases the continuity records as a reboot does with those on tmpfs. */
     public final void eraseContinuityRecords() {
         killProcess();
+        clearRecords();
+    }
+
+    /** Stops the process. The next one finds the data directory at a path that the host has never used. */
+    public final void moveDataDirectory() {
+        killProcess();
+        recordsOfFormerPaths.add(Map.copyOf(continuityRecordsByDiskId));
         continuityRecordsByDiskId.clear();
+    }
+
+    private void clearRecords() {
+        continuityRecordsByDiskId.clear();
+        recordsOfFormerPaths.clear();
     }
 
     @Override
     protected void handlePowerLoss() {
         if (getRecordLifetime() != RecordLifetime.PERMANENT) {
-            continuityRecordsByDiskId.clear();
+            clearRecords();
         }
     }
 
     protected final SimulatedDisk openDisk(SimulatedProcess process) {
         if (getRecordLifetime() == RecordLifetime.PROCESS) {
-            continuityRecordsByDiskId.clear();
+            clearRecords();
         }
         disk = new SimulatedDisk(context, this, process);
         return disk;

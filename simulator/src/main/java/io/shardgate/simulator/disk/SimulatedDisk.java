@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The disk of one process. It shows the weakest behavior that Disk allows, and detects calls that Disk forbids. */
@@ -99,6 +100,13 @@ public final class SimulatedDisk implements Disk {
     public byte @Nullable [] readContinuityRecord(long diskId) {
         beginBlockingCall();
         return host.continuityRecordsByDiskId.get(diskId);
+    }
+
+    @Override
+    public List<byte[]> readOtherContinuityRecords(long diskId) {
+        return host.recordsOfFormerPaths.stream()
+                .flatMap(recordsByDiskId -> Stream.ofNullable(recordsByDiskId.get(diskId)))
+                .toList();
     }
 
     @Override

@@ -62,7 +62,13 @@ public final class ContinuityRecorder {
         ContinuityRecord recorded = content == null ? EMPTY_RECORD : CODEC.decodeRecord(content);
         if (clusterId == 0) {
             return;
-        } else if (recorded.clusterId() != clusterId) {
+        }
+        // Any record of the disk can show that it is old, but only that of its own path can prove it current.
+        for (byte[] otherContent : disk.readOtherContinuityRecords(diskId)) {
+            detectMissingEntry(CODEC.decodeRecord(otherContent));
+        }
+        detectMissingEntry(recorded);
+        if (recorded.clusterId() != clusterId) {
             LOGGER.info("diskId={} has no continuity record, as after a reboot", diskId);
             return;
         }
@@ -72,8 +78,14 @@ public final class ContinuityRecorder {
         if (hasRecordedEntry && term >= recorded.term() && recorded.continuityId() != 0) {
             continuityId = recorded.continuityId();
         }
+    }
+
+    private void detectMissingEntry(ContinuityRecord recorded) {
+        LogPosition recordedEnd = recorded.logEnd();
         LogPosition expectedEnd = Collections.max(List.of(recordedEnd, recorded.missingLogEnd()));
-        if (expectedEnd.compareTo(logEnd) > 0) {
+        if (recorded.clusterId() == clusterId
+                && expectedEnd.compareTo(logEnd) > 0
+                && expectedEnd.compareTo(missingLogEnd) > 0) {
             LOGGER.warn("The data directory is outdated: its log ends at {}, expected {}", logEnd, expectedEnd);
             missingLogEnd = expectedEnd;
         }
