@@ -1,6 +1,6 @@
 # A process that no coordinator reaches cannot connect to a restarted node
 
-**Open.** It is the cost of the handshake in [restored-copies.md](../restored-copies.md).
+**Not fixable.** It is the cost of the handshake in [restored-copies.md](../restored-copies.md).
 
 **Symptom.** A process is cut off from all coordinators, each of them restarts, and so does a storage node. The node refuses that process with
 `no coordinator in common` until the process reaches any coordinator.
@@ -16,5 +16,6 @@ of a process of its original. In another DNS scope it also has the same files an
 
 Each replaces an outage that ends with the partition by a risk of lost writes.
 
-**Test.** `ServerIdentityTest.restartedNodeAcceptsARouterThatKnowsOnlyFormerCoordinatorProcesses` is expected to fail. It asks for the opposite
-of `connectsOnlyToTheNodeThatReachedTheSameCoordinator` on equivalent input.
+Release 0.3.0 accepted equal coordinator addresses, and [lost writes](copy-with-equal-addresses.md) in that way.
+
+**Test.** `ServerIdentityTest.refusesTheRouterOfACopyWithTheSameCoordinatorAddresses` shows the refusal, and that it ends with the first contact to a coordinator.

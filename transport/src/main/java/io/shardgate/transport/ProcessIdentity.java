@@ -102,17 +102,12 @@ public final class ProcessIdentity {
 
     /** Returns the server that a connection to {@code target} must reach. */
     synchronized ServerName getExpectedServer(OutboundPeer.Target target) {
-        return new ServerName(
-                target.service(),
-                target.nodeId(),
-                clusterId,
-                listCoordinatorIncarnations());
+        return new ServerName(target.service(), target.nodeId(), clusterId, listCoordinatorIncarnations());
     }
 
     /** Returns what a client learns before it has authenticated, which excludes the node ID and the cluster ID. */
     ServerName announceServer(Service service) {
-        return new ServerName(
-                service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of());
+        return new ServerName(service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of());
     }
 
     /** Returns whether the port of {@code service} is the {@code expected} server, or else the difference. */
@@ -138,5 +133,4 @@ public final class ProcessIdentity {
                 .flatMap(Collection::stream)
                 .toList();
     }
-
 }

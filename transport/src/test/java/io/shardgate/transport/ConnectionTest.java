@@ -47,7 +47,7 @@ class ConnectionTest {
                 new byte[32],
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
-                new Greeting.ServerName(Service.STORAGE, nodeId, 0, List.of(), List.of()),
+                new Greeting.ServerName(Service.STORAGE, nodeId, 0, List.of()),
                 CoordinatorAddresses.NONE,
                 ""));
     }

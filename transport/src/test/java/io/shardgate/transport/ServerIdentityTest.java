@@ -85,10 +85,8 @@ class ServerIdentityTest {
     @Test
     void refusesTheRouterOfACopyWithTheSameCoordinatorAddresses() {
         List<String> addresses = List.of("c0:1", "c1:1", "c2:1");
-        ProcessIdentity originalNode =
-                new ProcessIdentity(NODE_ID, CoordinatorDirectory.createInMemory(addresses));
-        ProcessIdentity router = new ProcessIdentity(
-                "router-0", CoordinatorDirectory.createInMemory(addresses));
+        ProcessIdentity originalNode = new ProcessIdentity(NODE_ID, CoordinatorDirectory.createInMemory(addresses));
+        ProcessIdentity router = new ProcessIdentity("router-0", CoordinatorDirectory.createInMemory(addresses));
         router.recordCoordinator("c0:1", createName(1));
         originalNode.recordCoordinator("c0:1", createName(2));
 

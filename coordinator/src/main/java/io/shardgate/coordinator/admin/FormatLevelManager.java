@@ -169,7 +169,10 @@ public final class FormatLevelManager {
                         .filter(node -> node.getHeartbeat().commonFormatLevel() != 0
                                 && node.getHeartbeat().commonFormatLevel() < targetLevel)
                         .map(Node::getId));
-        return serverIds.limit(1).map(nodeId -> "the routers that are connected to " + nodeId).toList();
+        return serverIds
+                .limit(1)
+                .map(nodeId -> "the routers that are connected to " + nodeId)
+                .toList();
     }
 
     /** A stopped process may start again with any release, whatever it reported before. */

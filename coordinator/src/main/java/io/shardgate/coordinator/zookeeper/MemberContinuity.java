@@ -38,7 +38,8 @@ final class MemberContinuity implements AutoCloseable {
     private RestartWitness.State witnessState;
 
     MemberContinuity(ZooKeeperSettings settings, DatabaseRecovery.Database database) throws IOException {
-        file = settings.continuityDirectory().openCoordinatorFile(settings.dataDirectory(), settings.advertisedAddress());
+        file = settings.continuityDirectory()
+                .openCoordinatorFile(settings.dataDirectory(), settings.advertisedAddress());
         progress = database.progress();
         byte[] content = file.readContent();
         MemberContinuityRecord recorded = content == null ? null : CODEC.decodeRecord(content);
