@@ -3,20 +3,22 @@
 import argparse
 import asyncio
 import json
+import shutil
 import tempfile
 import zipfile
 from pathlib import Path
 
-from .cluster import Cluster
+from .cluster import ARCHIVE_DIRECTORY, Cluster
 from .content import Content
 from .scenarios import SCENARIOS, kill_while_converting
 
 INTERFACE = "interface"
 CONVERTING = "converting"
 OMITTED_FIXTURES_BY_FORMAT = {
-    1: {"pools", "restarted", CONVERTING},
-    2: {"handoff-lost", "restarted"},
-    3: {"handoff-lost", CONVERTING},
+    1: {"pools", "restarted", "archived", CONVERTING},
+    2: {"handoff-lost", "restarted", "archived"},
+    3: {"handoff-lost", "archived", CONVERTING},
+    4: {"handoff-lost", CONVERTING},
 }
 JSON_COMMANDS = (
     "cluster up --detach",
@@ -58,7 +60,13 @@ async def write_data(cluster: Cluster, name: str, launcher: Path, archive: zipfi
         kill_while_converting(cluster, content, launcher) if name == CONVERTING else SCENARIOS[name](cluster, content)
     )
     await content.stop_load()
-    archive.writestr("expected.json", json.dumps({"clusterId": cluster_id, "checks": content.checks}))
+    expected = {"clusterId": cluster_id, "checks": content.checks}
+    if content.archived_check_count:
+        expected["archivedCheckCount"] = content.archived_check_count
+        for path in sorted(ARCHIVE_DIRECTORY.rglob("*")):
+            archive.write(path, "archive" / path.relative_to(ARCHIVE_DIRECTORY))
+        shutil.rmtree(ARCHIVE_DIRECTORY)
+    archive.writestr("expected.json", json.dumps(expected))
     for path in [cluster.directory / "launch.json", *sorted((cluster.directory / "data").rglob("*"))]:
         relative_path = path.relative_to(cluster.directory)
         # A node extracts its native libraries again at each start.

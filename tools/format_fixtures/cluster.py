@@ -13,7 +13,9 @@ from typing import Any
 
 from promise_check.resp import Command, ErrorReply, Router
 
-BASE_PORTS_BY_FORMAT = {1: 10400, 2: 10500, 3: 10600}
+BASE_PORTS_BY_FORMAT = {1: 10400, 2: 10500, 3: 10600, 4: 10700}
+# The data directories store the URL of their archive, so it has a fixed path.
+ARCHIVE_DIRECTORY = Path("/tmp/shardgate-fixture-archive")
 WAIT_TIMEOUT_SECONDS = 90
 
 

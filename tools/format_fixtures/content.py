@@ -10,6 +10,10 @@ from .cluster import Cluster
 
 # The hash tag at index i is in shard i.
 HASH_TAGS = ("{b}", "{c}", "{d}", "{a}")
+# After a split of shard 0, this tag and the first one are in different children.
+SIBLING_HASH_TAG = "{u0}"
+# 2090-01-01
+DEADLINE_MILLIS = 3_786_912_000_000
 
 
 def encode_transaction(*steps: Command) -> Command:
@@ -25,6 +29,8 @@ class Content:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.checks: list[dict[str, Any]] = []
+        # The first checks, which the newest restore point must satisfy too.
+        self.archived_check_count = 0
         self.request_numbers = itertools.count()
         self.token = "NEW"
         self.load_tasks: list[asyncio.Task[None]] = []
@@ -86,9 +92,31 @@ class Content:
         for hash_tag in HASH_TAGS:
             await self.write_values(f"{hash_tag}:{name}:")
 
+    async def write_trades_and_deadlines(self, name: str) -> None:
+        for seller_tag, buyer_tag in itertools.pairwise([*HASH_TAGS, SIBLING_HASH_TAG]):
+            seller, buyer = f"{seller_tag}:{name}:seller", f"{buyer_tag}:{name}:buyer"
+            trade = encode_transaction(["HINCRBY", seller, "swords", -1], ["HINCRBY", buyer, "swords", 1])
+            await self.execute_checked(["REQID", self.create_request_id(), *trade], [1, [-1, 1]])
+            await self.execute_checked(["HGET", seller, "swords"], "-1")
+            await self.execute_checked(["HGET", buyer, "swords"], "1")
+            await self.execute_write(["PEXPIREAT", seller, DEADLINE_MILLIS], 1)
+            await self.execute_checked(["PEXPIRETIME", seller], DEADLINE_MILLIS)
+            await self.execute_write(["SET", f"{buyer}:lease", "expired", "PX", 1], "OK")
+            await asyncio.sleep(1)
+            await self.execute_checked(["GET", f"{buyer}:lease"], None)
+        await self.cluster.execute_command(["SESSION", "NEW", "REQID", name, "SET", f"{{{name}}}:key", "erased"])
+        await self.cluster.execute_command(["ERASETAG", name])
+        await self.execute_checked(["FRESH", "GET", f"{{{name}}}:key"], None)
+
     def start_load(self) -> None:
         keys = [f"{hash_tag}:player-{index}" for hash_tag in HASH_TAGS for index in range(2)]
-        self.load_tasks = [asyncio.create_task(self.repeat_purchases(key)) for key in keys]
+        self.load_tasks = [asyncio.create_task(self.repeat_purchases(key, key)) for key in keys]
+
+    def start_trades(self) -> None:
+        self.load_tasks += [
+            asyncio.create_task(self.repeat_purchases(f"{payer_tag}:payer", f"{recipient_tag}:recipient"))
+            for payer_tag, recipient_tag in itertools.pairwise(HASH_TAGS)
+        ]
 
     async def stop_load(self) -> None:
         for task in self.load_tasks:
@@ -97,10 +125,10 @@ class Content:
             if isinstance(result, Exception):
                 raise result
 
-    async def repeat_purchases(self, key: str) -> None:
+    async def repeat_purchases(self, payer_key: str, key: str) -> None:
         """The purchase that is in flight at the end must take effect exactly once when it is repeated."""
         token = "NEW"
-        purchase = encode_transaction(["HINCRBY", key, "gold", -5], ["HINCRBY", key, "items", 1])
+        purchase = encode_transaction(["HINCRBY", payer_key, "gold", -5], ["HINCRBY", key, "items", 1])
         for count in itertools.count():
             command: Command = ["REQID", self.create_request_id(), *purchase]
             expected = [1, [-5 * (count + 1), count + 1]]

@@ -5,8 +5,8 @@ import shutil
 import signal
 from pathlib import Path
 
-from .cluster import Cluster, wait_until
-from .content import HASH_TAGS, Content, create_text, encode_transaction
+from .cluster import ARCHIVE_DIRECTORY, Cluster, wait_until
+from .content import HASH_TAGS, SIBLING_HASH_TAG, Content, create_text, encode_transaction
 
 START_MOVE = "move --shard 0 --to-group 1 --no-wait"
 IDLE_FLUSH_SECONDS = 45
@@ -153,6 +153,30 @@ async def kill_after_restart(cluster: Cluster, content: Content) -> None:
     await cluster.stop_nodes("")
 
 
+async def kill_with_backup(cluster: Cluster, content: Content) -> None:
+    """Uses what format level 4 adds. The archive has them in its checkpoints and in its segments, and trades are open."""
+    await content.write_trades_and_deadlines("checkpointed")
+    await content.write_values(f"{SIBLING_HASH_TAG}:checkpointed:")
+    ARCHIVE_DIRECTORY.mkdir()
+    cluster.run_command(f"backup start --to {ARCHIVE_DIRECTORY.as_uri()} --interval 2s --retention 18000d")
+    await content.write_trades_and_deadlines("logged")
+    cluster.run_command("split --shard 0")
+    if (
+        cluster.run_command(f"locate {HASH_TAGS[0][1:-1]}")["shard"]
+        == cluster.run_command(f"locate {SIBLING_HASH_TAG[1:-1]}")["shard"]
+    ):
+        raise ValueError(f"the split left {SIBLING_HASH_TAG} and {HASH_TAGS[0]} in one shard")
+    await content.write_trades_and_deadlines("split")
+    await content.write_to_all_shards("split")
+    content.archived_check_count = len(content.checks)
+    await asyncio.sleep(10)
+    delay_commits(cluster, 0, "300ms")
+    content.start_load()
+    content.start_trades()
+    await asyncio.sleep(3)
+    await cluster.stop_nodes("")
+
+
 async def kill_while_converting(cluster: Cluster, content: Content, launcher: Path) -> None:
     """`cluster` runs format 1, and is upgraded to `launcher`. The large hashes make each conversion take many steps."""
     pairs = [text for index in range(40) for text in (f"field-{index}", create_text(10_000 + index))]
@@ -189,4 +213,5 @@ SCENARIOS = {
     "handoff-lost": kill_after_lost_handoff,
     "pools": kill_with_pools,
     "restarted": kill_after_restart,
+    "archived": kill_with_backup,
 }

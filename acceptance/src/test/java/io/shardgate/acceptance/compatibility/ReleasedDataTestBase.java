@@ -150,18 +150,21 @@ abstract class ReleasedDataTestBase {
             cluster.runCommand("backup", "inspect").assertSuccess();
             cluster.runCommand("cluster", "up", "--detach", "--restored").assertSuccess();
 
-            ObjectNode expected = readExpectedContent(cluster);
-            JsonNode clusterId = cluster.getStatus().get("clusterId");
-            assertThat((Object) expected.replace("clusterId", clusterId)).isNotEqualTo(clusterId);
-            // The tokens are of the original cluster, so only the checks that need none remain.
-            ArrayNode checks = (ArrayNode) expected.get("checks");
-            checks.removeIf(check -> check.at("/reply/error").asString("").equals("BADTOKEN"));
-            checks.forEach(check -> ((ArrayNode) check.get("command")).set(1, "NEW"));
-            checkContent(cluster, expected);
+            checkRestoredContent(cluster, readExpectedContent(cluster));
         }
     }
 
-    private static ObjectNode readExpectedContent(ClusterFixture cluster) {
+    static void checkRestoredContent(ClusterFixture cluster, ObjectNode expected) throws IOException {
+        JsonNode clusterId = cluster.getStatus().get("clusterId");
+        assertThat((Object) expected.replace("clusterId", clusterId)).isNotEqualTo(clusterId);
+        // The tokens are of the original cluster, so only the checks that need none remain.
+        ArrayNode checks = (ArrayNode) expected.get("checks");
+        checks.removeIf(check -> check.at("/reply/error").asString("").equals("BADTOKEN"));
+        checks.forEach(check -> ((ArrayNode) check.get("command")).set(1, "NEW"));
+        checkContent(cluster, expected);
+    }
+
+    static ObjectNode readExpectedContent(ClusterFixture cluster) {
         return (ObjectNode) JSON.readTree(cluster.getDirectory().resolve("expected.json"));
     }
 
