@@ -154,10 +154,10 @@ public final class AdminSession implements AutoCloseable {
     private boolean mayCoordinatorLackCommand(AdminCommand unansweredCommand) {
         int requiredLevel = unansweredCommand instanceof AdminCommand.ResolveShard
                         || unansweredCommand instanceof AdminCommand.RestoreCluster
-                ? FormatLevels.MAX_SUPPORTED
+                ? FormatLevels.EXPLICIT_REPAIRS
                 : unansweredCommand.getClass().getAnnotation(Tag.class).level();
         try {
-            return requiredLevel == FormatLevels.MAX_SUPPORTED
+            return requiredLevel > FormatLevels.MIN_RUNNING
                     && client.sendRequest(ElectedCoordinatorClient.createRequest(new AdminCommand.GetStatus()))
                             instanceof AdminResult.Status(ClusterStatus status)
                     && status.formatLevel() < requiredLevel;

@@ -12,7 +12,7 @@ public final class FormatLevels {
     public static final int MIN_RUNNING = 3;
 
     /** The newest level that this build can read and write. */
-    public static final int MAX_SUPPORTED = 4;
+    public static final int MAX_SUPPORTED = 5;
 
     /** The first level at which restarted groups and added pools skip the sequences that a restore may have undone. */
     public static final int RESTART_SKIPS = 3;
@@ -38,6 +38,9 @@ public final class FormatLevels {
 
     /** The first level at which a shard may be split. */
     public static final int SHARD_SPLITS = 4;
+
+    /** The first level whose coordinators know the commands {@code shard resolve} and {@code cluster restore}. */
+    public static final int EXPLICIT_REPAIRS = 4;
 
     private FormatLevels() {}
 
