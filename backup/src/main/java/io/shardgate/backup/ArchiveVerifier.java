@@ -205,8 +205,7 @@ public final class ArchiveVerifier {
         if (problems.size() >= MAX_PROBLEM_COUNT || expiredPoints.contains(point)) {
             return;
         }
-        if (point.number() < archive.readFirstKeptNumber()
-                && !archive.hasPoint(point)) {
+        if (point.number() < archive.readFirstKeptNumber() && !archive.hasPoint(point)) {
             expiredPoints.add(point);
         } else {
             problems.add(String.valueOf(failure.getMessage()));

@@ -69,7 +69,9 @@ class ArchiveRestoreTest {
         target.runCommand("SET", "later", "1");
         assertThat(target.cluster.runCommand(command, AdminResult.Done.class).summary())
                 .contains("has changed since");
-        assertThat(target.cluster.runCommand(earlierCommand, AdminResult.Failed.class).reason())
+        assertThat(target.cluster
+                        .runCommand(earlierCommand, AdminResult.Failed.class)
+                        .reason())
                 .contains("not empty");
         assertThat(target.runCommand("GET", "later").getText()).isEqualTo("1");
     }

@@ -1,7 +1,7 @@
 package io.shardgate.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
-import org.jspecify.annotations.Nullable;
+
 import io.shardgate.backup.ArchiveVerifier;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.cli.session.AdminSession;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +32,8 @@ final class ContinuousBackupCommands {
 
     @Command(
             name = "start",
-            description = "Start the continuous backup or change its options, and wait for a restore point. An omitted option keeps its last value.")
+            description =
+                    "Start the continuous backup or change its options, and wait for a restore point. An omitted option keeps its last value.")
     static final class StartCommand implements Runnable {
         private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
         private static final long DEFAULT_CHECKPOINT_BYTES_PER_SECOND = 32_000_000;
@@ -238,7 +240,8 @@ final class ContinuousBackupCommands {
                 .put("missingCheckpointCount", status.missingCheckpointCount())
                 .put("problem", status.problem());
         String text = "The backup to " + settings.url() + " has " + window.formatText()
-                + "\nInterval: " + formatOption(settings.intervalMillis()) + ", retention: " + formatOption(settings.retentionMillis())
+                + "\nInterval: " + formatOption(settings.intervalMillis()) + ", retention: "
+                + formatOption(settings.retentionMillis())
                 + ", checkpoint rate: " + Units.formatSize(settings.checkpointBytesPerSecond()) + "/s"
                 + (status.missingCheckpointCount() == 0
                         ? ""

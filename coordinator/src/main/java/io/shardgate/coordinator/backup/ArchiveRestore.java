@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.backup;
 
-import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.coordinator.metadata.RestoreRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -16,6 +15,7 @@ import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadReply;
+import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.BackupSettings;

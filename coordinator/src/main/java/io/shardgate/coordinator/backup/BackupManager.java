@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.backup;
 
-import java.util.Optional;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.coordinator.metadata.BackupRecord;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -22,6 +21,7 @@ import io.shardgate.core.topology.BackupSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the backup with the newest settings that the metadata or any member has for this cluster ID, and executes its commands. */
@@ -148,7 +148,10 @@ public final class BackupManager {
     /** Returns why a drained group cannot be removed yet: the log of a move's target lacks the writes from before its copy. */
     public Optional<String> awaitArchivedLog(long requestId, int groupId) {
         Group group = state.getGroups().get(groupId);
-        if (activity == null || group == null || !group.isServing() || !group.getShardIds().isEmpty()) {
+        if (activity == null
+                || group == null
+                || !group.isServing()
+                || !group.getShardIds().isEmpty()) {
             return Optional.empty();
         }
         BackupRun run = activity.run;
@@ -162,8 +165,8 @@ public final class BackupManager {
                 return Optional.empty();
             }
         }
-        return Optional.of("the backup has yet to archive the last writes of groupId=" + groupId
-                + "; see 'backup status'");
+        return Optional.of(
+                "the backup has yet to archive the last writes of groupId=" + groupId + "; see 'backup status'");
     }
 
     public BackupStatus getStatus() {
@@ -253,8 +256,7 @@ public final class BackupManager {
     private void sendNotices() {
         BackupRun run = activity == null ? null : activity.run;
         for (Group group : state.getGroups().values()) {
-            BackupNotice notice =
-                    new BackupNotice(settings, run == null ? 0 : run.getArchivedIndex(group.id));
+            BackupNotice notice = new BackupNotice(settings, run == null ? 0 : run.getArchivedIndex(group.id));
             group.listNodes(Node::isActive).forEach(member -> member.sendMessage(notice));
         }
         if (activity != null) {

@@ -1,9 +1,7 @@
 package io.shardgate.coordinator.backup;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.topology.PoolDefinition;
@@ -14,6 +12,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The committed state of the groups that have answered, by group ID.
@@ -64,6 +64,7 @@ record ClusterCut(
                         .anyMatch(range -> range.first() <= chain.sequence() && chain.sequence() <= range.last());
         return isAbsent
                 && shard.lostRanges().stream()
-                        .allMatch(range -> range.isRestart() || chain.lostRanges().contains(range));
+                        .allMatch(
+                                range -> range.isRestart() || chain.lostRanges().contains(range));
     }
 }

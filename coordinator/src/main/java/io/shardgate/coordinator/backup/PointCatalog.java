@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.backup;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.shardgate.backup.Retention;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -11,9 +9,11 @@ import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,7 +93,8 @@ final class PointCatalog {
             Runnable callback,
             Consumer<String> failureCallback) {
         PointName previous = lastName;
-        PointName name = new PointName(previous == null ? 1 : previous.number() + 1, Math.max(1, cut.timeMillis()), kind);
+        PointName name =
+                new PointName(previous == null ? 1 : previous.number() + 1, Math.max(1, cut.timeMillis()), kind);
         RestorePoint point = new RestorePoint(
                 context.settings.backupId(),
                 context.coordinator.writer.getFormatLevel(),

@@ -68,7 +68,9 @@ public sealed interface BackupMessage extends Message {
             @Tag(1) long uploadId,
             @Tag(2) long term,
             @Tag(3) BackupSettings settings,
-            @Tag(4) UploadContent content, @Tag(5) String pointName) implements BackupMessage {}
+            @Tag(4) UploadContent content,
+            @Tag(5) String pointName)
+            implements BackupMessage {}
 
     sealed interface UploadContent {}
 

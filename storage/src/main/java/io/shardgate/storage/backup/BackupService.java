@@ -15,7 +15,6 @@ import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.ShardAccess;
 import io.shardgate.storage.runtime.NodeContext;
@@ -82,7 +81,9 @@ public final class BackupService {
 
     /** Returns the first log index that the backup needs. */
     public long getRetainedIndex() {
-        return saved.getSettings().isRunning() ? context.data().log().limitFollowerPin(archivedIndex + 1) : Long.MAX_VALUE;
+        return saved.getSettings().isRunning()
+                ? context.data().log().limitFollowerPin(archivedIndex + 1)
+                : Long.MAX_VALUE;
     }
 
     public void handleCommit() {

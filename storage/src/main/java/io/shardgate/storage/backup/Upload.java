@@ -1,11 +1,11 @@
 package io.shardgate.storage.backup;
 
-import io.shardgate.backup.format.PointName;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.store.ArchiveCall;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
