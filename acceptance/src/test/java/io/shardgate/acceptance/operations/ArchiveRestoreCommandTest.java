@@ -107,7 +107,7 @@ class ArchiveRestoreCommandTest {
         String credentials = Files.readString(server.getCredentialsFile());
         Files.writeString(server.getCredentialsFile(), credentials.replace("test-secret", "wrong"));
         cluster.runCommand("backup", "start", "--to", url)
-                .assertFailure("cannot write s3://saves/game/clusters/", "403");
+                .assertFailure("cannot read s3://saves/game/clusters/", "403");
         Files.writeString(server.getCredentialsFile(), credentials);
     }
 
