@@ -3,6 +3,7 @@ package io.shardgate.backup;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.core.topology.BackupSettings;
 import java.io.IOException;
 import java.util.List;
@@ -23,19 +24,27 @@ public final class Retention {
     public static List<PointName> deleteExpiredObjects(ClusterArchive archive, BackupSettings settings)
             throws IOException {
         List<PointName> names = archive.listPoints();
-        long firstNumber = findFirstKeptNumber(names, settings);
+        RetentionRule rule = RetentionRule.fromSettings(settings);
+        if (findFirstKeptNumber(names, rule) == 0) {
+            return names;
+        }
+        long regressionNumber = 0;
+        for (PointName name : names) {
+            if (name.number() == names.getLast().number()) {
+                RestorePoint point = archive.readPoint(name);
+                regressionNumber = Math.max(regressionNumber, point.regressionNumber());
+                // The settings may be from old metadata.
+                rule = rule.mergeWithNewer(point.retention());
+            }
+        }
+        long firstNumber = findFirstKeptNumber(names, rule);
         List<PointName> keptNames =
                 names.stream().filter(name -> name.number() >= firstNumber).toList();
         if (keptNames.size() == names.size()) {
             return names;
         }
         Map<Integer, Long> firstSequences = new TreeMap<>();
-        long regressionNumber = 0;
         for (PointName name : keptNames) {
-            if (name.number() == keptNames.getLast().number()) {
-                regressionNumber =
-                        Math.max(regressionNumber, archive.readPoint(name).regressionNumber());
-            }
             if (name.number() == firstNumber) {
                 RestorePoint.computeFirstSequences(archive.readPoint(name).shards())
                         .forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
@@ -65,15 +74,15 @@ public final class Retention {
     }
 
     /** Returns the number of the newest consistent point that is older than the retention, or 0. */
-    private static long findFirstKeptNumber(List<PointName> names, BackupSettings settings) {
+    private static long findFirstKeptNumber(List<PointName> names, RetentionRule rule) {
         long ageMillis = 0;
         for (int index = names.size() - 2; index >= 0; index--) {
             PointName name = names.get(index);
             ageMillis += Math.clamp(
                     names.get(index + 1).timeMillis() - name.timeMillis(),
                     0,
-                    MAX_COUNTED_INTERVAL_COUNT * settings.intervalMillis());
-            if (ageMillis >= settings.retentionMillis() && name.isConsistent()) {
+                    MAX_COUNTED_INTERVAL_COUNT * rule.intervalMillis());
+            if (ageMillis >= rule.retentionMillis() && name.isConsistent()) {
                 return name.number();
             }
         }

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.RouterRegistry;
@@ -188,8 +190,12 @@ public final class Coordinator implements StateMachine {
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
             elected =
                     new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers, entries -> {
+                        ElectedCoordinator discarded = requireNonNull(elected);
                         handleDeposed();
-                        context.writer.replaceCluster(entries, store::resignElection);
+                        context.writer.replaceCluster(entries, () -> {
+                            discarded.announceDiscard();
+                            store.resignElection();
+                        });
                     });
         }
 

@@ -246,6 +246,13 @@ final class ElectedCoordinator {
         adminService.stopService();
     }
 
+    /** Tells the routers that a restore has replaced this cluster. They would otherwise learn it only after their keep-alive. */
+    void announceDiscard() {
+        if (state.getClusterId() != 0) {
+            publisher.sendToSubscribers(new BackupMessage.DiscardNotice(List.of(state.getClusterId())));
+        }
+    }
+
     boolean isEmpty() {
         return !state.isInitialized() && state.getGroups().isEmpty();
     }

@@ -61,6 +61,8 @@ class ArchiveRestoreTest {
         startTarget(2, groupCount);
         long formerId = target.cluster.fetchStatus().clusterId();
         target.cluster.runCommand(command, AdminResult.Done.class);
+        assertThat(target.cluster.getRouters())
+                .noneMatch(host -> host.getRouter().getClusterId() == formerId);
         assertRestored("checkpointed", "logged");
         assertThat(target.cluster.fetchStatus().clusterId())
                 .isNotIn(formerId, command.source().clusterId());

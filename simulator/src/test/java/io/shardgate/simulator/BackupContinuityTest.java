@@ -8,10 +8,12 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.BackupMessage.BackupReport;
 import io.shardgate.core.message.BackupMessage.LogContent;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -63,6 +65,43 @@ class BackupContinuityTest {
         restartAll(Map.of());
         scenario.runForMillis(2_000);
         assertThat(backup.fetchStatus().settings().retentionMillis()).isEqualTo(retentionMillis);
+    }
+
+    @Test
+    void oldMetadataExpiresNothingUnderItsRetention() throws IOException {
+        startBackup(1_000);
+        Map<String, byte[]> oldMetadata = cluster.getMetadata().copyContents();
+        startBackup(3_600_000);
+        scenario.runForMillis(10_000);
+        List<PointName> points = backup.archive.listPoints();
+        Fault loss = scenario.network.dropMessages(Scenario.hasType(BackupReport.class));
+        restartAll(oldMetadata);
+        scenario.runForMillis(10_000);
+        assertThat(backup.archive.listPoints()).containsAll(points);
+
+        startBackup(1_000);
+        loss.endFault();
+        scenario.runForMillis(3_000);
+        assertThat(backup.archive.listPoints()).doesNotContainAnyElementsOf(points);
+    }
+
+    @Test
+    void hungCallsOfAStoppedBackupDelayNoUploadOfTheNext() {
+        cluster.listStorageHosts().forEach(host -> host.getProcess().stallLane(WorkerLane.ARCHIVE));
+        scenario.submitDeposit();
+        scenario.runUntilSent(Scenario.hasType(UploadReply.class));
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        List<Envelope> requests = scenario.recordMessages(Scenario.hasType(UploadRequest.class));
+        List<Envelope> replies = scenario.recordMessages(Scenario.hasType(UploadReply.class));
+        startBackup(3_600_000);
+        scenario.runForMillis(500);
+        scenario.submitDeposit();
+        scenario.runForMillis(3_000);
+        assertThat(requests).anyMatch(envelope -> ((UploadRequest) envelope.message()).content() instanceof LogContent);
+        assertThat(replies.stream().map(envelope -> ((UploadReply) envelope.message()).uploadId()))
+                .containsAll(requests.stream()
+                        .map(envelope -> ((UploadRequest) envelope.message()).uploadId())
+                        .toList());
     }
 
     @Test
@@ -130,6 +169,12 @@ class BackupContinuityTest {
         cluster.getGroupHosts(0).forEach(Host::killProcess);
         backup.waitForRestorePoint();
         assertThat(backup.readLastChain(0).checkpoint()).isEqualTo(formerChain.checkpoint());
+    }
+
+    private void startBackup(long retentionMillis) {
+        cluster.runCommand(
+                new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, retentionMillis, 1_000_000),
+                AdminResult.Done.class);
     }
 
     private void restartAll(Map<String, byte[]> metadata) {

@@ -29,10 +29,10 @@ final class WorkerPools {
     ExecutorService getLane(WorkerLane lane) {
         ExecutorService pool = lanes.get(lane);
         if (pool == null) {
-            pool = WorkerThread.createPool(
-                    getNamePrefix(lane.name().toLowerCase(Locale.ROOT)),
-                    getThreadCount(lane),
-                    lane == WorkerLane.ARCHIVE ? new CopyOnWriteArrayList<>() : threads);
+            String purpose = lane.name().toLowerCase(Locale.ROOT);
+            pool = lane == WorkerLane.ARCHIVE
+                    ? createUnboundedPool(purpose)
+                    : WorkerThread.createPool(getNamePrefix(purpose), getThreadCount(lane), threads);
             lanes.put(lane, pool);
         }
         return pool;
@@ -55,10 +55,7 @@ final class WorkerPools {
     /** Returns a pool with a thread for each pending lookup, so that one slow host name delays no other. */
     ExecutorService getResolverPool() {
         if (resolverPool == null) {
-            resolverPool = Executors.newCachedThreadPool(Thread.ofPlatform()
-                    .daemon()
-                    .name(getNamePrefix("resolver"), 0)
-                    .factory());
+            resolverPool = createUnboundedPool("resolver");
         }
         return resolverPool;
     }
@@ -82,6 +79,12 @@ final class WorkerPools {
     /** Callable from any thread. */
     Stream<Watchdog.Task> streamRunningTasks() {
         return threads.stream().flatMap(thread -> thread.findRunningTask().stream());
+    }
+
+    /** For tasks that may hang, and whose callers limit their number. */
+    private ExecutorService createUnboundedPool(String purpose) {
+        return Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name(getNamePrefix(purpose), 0).factory());
     }
 
     private String getNamePrefix(String purpose) {

@@ -3,12 +3,18 @@ package io.shardgate.backup.backend;
 import io.shardgate.backup.store.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -35,7 +41,8 @@ final class S3Store implements ObjectStore {
     private final S3Location location;
     private final S3Client client;
 
-    private S3Store(S3Location location) {
+    S3Store(S3Location location, SSLSocketFactory tlsSockets, Duration callTimeout) {
+        SSLSocketFactory abortableSockets = new AbortableTlsSockets(tlsSockets);
         this.location = location;
         Path credentialsFile = location.credentialsFile();
         this.client = S3Client.builder()
@@ -49,12 +56,8 @@ final class S3Store implements ObjectStore {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(options -> options.defaultProfileFile(
                                 ProfileFile.aggregator().build())
-                        .apiCallTimeout(CALL_TIMEOUT))
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
-                        .connectionTimeout(CONNECTION_TIMEOUT)
-                        .socketTimeout(READ_TIMEOUT)
-                        .proxyConfiguration(proxy ->
-                                proxy.useEnvironmentVariablesValues(false).useSystemPropertyValues(false)))
+                        .apiCallTimeout(callTimeout))
+                .httpClient(UrlConnectionHttpClient.create(uri -> openConnection(uri, abortableSockets)))
                 // Many other servers than Amazon's lack host names for buckets, and checksums in trailers.
                 .forcePathStyle(true)
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -64,7 +67,7 @@ final class S3Store implements ObjectStore {
 
     static ObjectStore openStore(S3Location location) throws IOException {
         try {
-            return new S3Store(location);
+            return new S3Store(location, HttpsURLConnection.getDefaultSSLSocketFactory(), CALL_TIMEOUT);
         } catch (RuntimeException e) {
             throw new IOException(
                     "cannot create a client for endpoint=" + location.endpoint() + ": " + e.getMessage(), e);
@@ -112,6 +115,20 @@ final class S3Store implements ObjectStore {
                 name,
                 key -> client.deleteObject(
                         request -> request.bucket(location.bucket()).key(key)));
+    }
+
+    private static HttpURLConnection openConnection(URI uri, SSLSocketFactory tlsSockets) {
+        try {
+            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout((int) CONNECTION_TIMEOUT.toMillis());
+            connection.setReadTimeout((int) READ_TIMEOUT.toMillis());
+            if (connection instanceof HttpsURLConnection tlsConnection) {
+                tlsConnection.setSSLSocketFactory(tlsSockets);
+            }
+            return connection;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The library reports bad responses and bad credentials with many unchecked exceptions, none of which may stop the process. */

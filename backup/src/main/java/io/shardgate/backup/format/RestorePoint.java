@@ -2,6 +2,7 @@ package io.shardgate.backup.format;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.protocol.ClusterIds;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What the archive holds of each shard after one round of the backup. Every object that it needs was written before it.
  *
  * @param regressionNumber the number of the last point in which a shard's {@code firstSequence} decreased, or 0
+ * @param retention the newest that any coordinator has used for this archive; absent in a point of release 0.3.0
  * @param groups lets another coordinator continue the backup; a restore does not use it
  */
 public record RestorePoint(
@@ -26,7 +28,38 @@ public record RestorePoint(
         @Tag(3) List<PoolDefinition> pools,
         @Tag(4) List<ShardChain> shards,
         @Tag(5) List<ArchivedLog> groups,
-        @Tag(6) long regressionNumber) {
+        @Tag(6) long regressionNumber,
+        @Tag(20) @Nullable RetentionRule retention) {
+
+    public RestorePoint(
+            long backupId,
+            int formatLevel,
+            List<PoolDefinition> pools,
+            List<ShardChain> shards,
+            List<ArchivedLog> groups,
+            long regressionNumber) {
+        this(backupId, formatLevel, pools, shards, groups, regressionNumber, null);
+    }
+
+    /** The settings of one version that decide which points expire. */
+    public record RetentionRule(
+            @Tag(1) long settingsVersion,
+            @Tag(2) long intervalMillis,
+            @Tag(3) long retentionMillis) {
+        public static RetentionRule fromSettings(BackupSettings settings) {
+            return new RetentionRule(settings.version(), settings.intervalMillis(), settings.retentionMillis());
+        }
+
+        /** Returns this rule, or if {@code other} is newer, one that expires a point only if both do. */
+        public RetentionRule mergeWithNewer(@Nullable RetentionRule other) {
+            return other == null || other.settingsVersion <= settingsVersion
+                    ? this
+                    : new RetentionRule(
+                            other.settingsVersion,
+                            Math.min(intervalMillis, other.intervalMillis),
+                            Math.max(retentionMillis, other.retentionMillis));
+        }
+    }
 
     /**
      * The segments hold every write of the shard after {@code firstSequence}, up to {@code sequence}.

@@ -53,9 +53,9 @@ public final class BackupManager {
         @Nullable
         BackupRun run;
 
-        Activity(BackupContext context, Runnable restarter) {
+        Activity(BackupContext context, long ageMillis, Runnable restarter) {
             this.context = context;
-            this.catalog = new PointCatalog(context, restarter);
+            this.catalog = new PointCatalog(context, ageMillis, restarter);
             catalog.loadPoints(() -> {
                 run = new BackupRun(context, catalog);
                 run.startRound();
@@ -233,7 +233,10 @@ public final class BackupManager {
 
     /** The clock puts the version above those that a rollback of the metadata has undone. */
     private long computeNextVersion() {
-        return Math.max(settings.version() + 1, context.getWallClockMillis());
+        long lastVersion = activity == null
+                ? settings.version()
+                : activity.catalog.getRetentionRule().settingsVersion();
+        return Math.max(lastVersion + 1, context.getWallClockMillis());
     }
 
     private void saveSettings(BackupSettings newSettings) {
@@ -242,13 +245,14 @@ public final class BackupManager {
     }
 
     private void applySettings(BackupSettings newSettings) {
+        long ageMillis = newSettings.equals(settings) ? getAgeMillis() : 0;
         if (activity != null) {
             activity.context.stopTasks();
         }
         settings = newSettings;
         originalUrl = "";
         activity = settings.isRunning()
-                ? new Activity(new BackupContext(context, state, settings), () -> applySettings(settings))
+                ? new Activity(new BackupContext(context, state, settings), ageMillis, () -> applySettings(settings))
                 : null;
         sendNotices();
     }

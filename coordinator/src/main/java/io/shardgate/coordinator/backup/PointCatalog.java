@@ -6,6 +6,7 @@ import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedLog;
+import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
 import java.io.IOException;
@@ -45,10 +46,10 @@ final class PointCatalog {
     private String problem = "";
 
     /** {@code changeListener} runs instead of a write if the archive is no longer the one that was loaded. */
-    PointCatalog(BackupContext context, Runnable changeListener) {
+    PointCatalog(BackupContext context, long ageMillis, Runnable changeListener) {
         this.context = context;
         this.changeListener = changeListener;
-        this.progressMillis = context.getMillis();
+        this.progressMillis = context.getMillis() - ageMillis;
     }
 
     /** Retries until it succeeds. */
@@ -103,7 +104,8 @@ final class PointCatalog {
                 logIndexes.entrySet().stream()
                         .map(log -> new ArchivedLog(log.getKey(), log.getValue()))
                         .toList(),
-                lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber());
+                lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber(),
+                getRetentionRule());
         Set<PointName> ownNames = Set.copyOf(recentNames);
         recentNames.add(name);
         context.callArchive(
@@ -129,6 +131,11 @@ final class PointCatalog {
                     callback.run();
                 },
                 failureCallback);
+    }
+
+    RetentionRule getRetentionRule() {
+        return RetentionRule.fromSettings(context.settings)
+                .mergeWithNewer(lastPoint == null ? null : lastPoint.retention());
     }
 
     long getAgeMillis() {

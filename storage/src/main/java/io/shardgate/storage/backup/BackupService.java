@@ -130,7 +130,10 @@ public final class BackupService {
         }
     }
 
-    /** An upload starts only when the calls of the previous one have returned, so an archive that hangs takes bounded memory. */
+    /**
+     * An upload starts only when the calls of the same backup's previous one have returned, so an archive that hangs takes bounded
+     * memory, and delays no later backup.
+     */
     private static Upload continueUpload(
             Peer sender, UploadRequest request, @Nullable Upload current, Supplier<Upload> factory) {
         if (current != null && current.getUploadId() == request.uploadId()) {
@@ -138,7 +141,9 @@ public final class BackupService {
             return current;
         } else if (current != null) {
             current.failUpload("another upload has replaced it");
-            if (current.hasRunningCall()) {
+            if (current.hasRunningCall()
+                    && current.request.settings().backupId()
+                            == request.settings().backupId()) {
                 return current;
             }
         }
