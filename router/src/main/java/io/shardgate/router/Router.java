@@ -213,6 +213,11 @@ public final class Router implements StateMachine {
         return routes.getShard(shardId).groupId;
     }
 
+    /** Returns whether an ordered write on {@code clusterSlot} would get {@code CLUSTERDOWN} at once. */
+    public boolean isSlotDown(int clusterSlot) {
+        return dispatcher.isShardDown(getPools().getShardId(clusterSlot));
+    }
+
     /** Runs {@code callback} once {@link FloorAnnouncer} has announced each sequence that {@code result} reflects. */
     public void announceFloors(CallResult result, Runnable callback) {
         List<ReadFloor> floors =

@@ -44,6 +44,11 @@ public interface ClientChannel {
         return false;
     }
 
+    /** Like {@link #hasUnparsedInput}, but false if those bytes are only the beginning of a command. */
+    default boolean hasQueuedInput() {
+        return false;
+    }
+
     /** Returns whether the channel has stopped reading, so that more input may wait in the network. */
     default boolean isInputPaused() {
         return false;

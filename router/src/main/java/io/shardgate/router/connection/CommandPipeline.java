@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Orders the commands of one connection. Invariant: the writes on one slot take effect in the order sent, and none runs behind one that a
  * fault has skipped, unless it arrived after that one's error was sent.
  *
- * <p>A command starts once the earlier commands on its slots have completed, so each slot has at most one request in flight. A write that
- * completes without a node's reply becomes a cause of {@link SkippedWrites}, and while it may still be applied it blocks its slot.
+ * <p>A command starts once the earlier commands on its slots have completed, so each slot has at most one request in flight. A command that
+ * completes without a node's reply becomes a cause of {@link SkippedWrites}, and a write that may still be applied blocks its slot.
  */
 final class CommandPipeline {
     private static final int[] NO_SLOTS = {};
@@ -163,18 +163,31 @@ final class CommandPipeline {
         if (skippedWrites.isEmpty() || channel.hasUnsentOutput() || stallGuard.isClientClosed()) {
             return;
         }
+        boolean isSocketEmpty = !channel.isInputPaused() && !channel.hasUnreadInput();
+        boolean hasFurtherInput = channel.hasUnparsedInput() || !isSocketEmpty;
+        boolean hasSentErrors = skippedWrites.hasWrittenErrors();
         skippedWrites.handleSentReplies(
                 nextIndex,
-                channel.hasUnparsedInput() ? channel.getReceivedBytes() : 0,
-                () -> channel.hasUnparsedInput() ? channel.estimateArrivedBytes() : 0);
-        if (!channel.hasUnparsedInput() && !channel.isInputPaused()) {
+                hasFurtherInput ? channel.getReceivedBytes() : 0,
+                isSocketEmpty,
+                () -> hasFurtherInput ? channel.estimateArrivedBytes() : 0);
+        if (!hasFurtherInput) {
             skippedWrites.handleDrainedInput(channel.getReceivedBytes());
         }
         PendingCommand oldest = replies.findOldestUnanswered();
         if (oldest != null) {
             skippedWrites.removeCausesBefore(oldest.index, oldest.inputStartOffset);
         } else {
-            skippedWrites.removeCausesBefore(nextIndex, channel.hasUnparsedInput() ? nextInputOffset : Long.MAX_VALUE);
+            skippedWrites.removeCausesBefore(nextIndex, hasFurtherInput ? nextInputOffset : Long.MAX_VALUE);
+        }
+        if (isSocketEmpty && isEmpty() && !channel.hasQueuedInput()) {
+            skippedWrites.endDrain();
+        } else if (isSocketEmpty && hasSentErrors) {
+            // With a backlog in the socket, draining could refuse the whole rest of a stream.
+            skippedWrites.drainIfChainIsOverdue(
+                    router.getEnvironment().getNanoTime(),
+                    router.getSettings().getRequestTimeoutNanos(),
+                    router::isSlotDown);
         }
     }
 
@@ -194,7 +207,7 @@ final class CommandPipeline {
     void addSkippedCommand(CallResult error, boolean isResp3) {
         PendingCommand command = new PendingCommand(NO_SLOTS, false, isResp3);
         enqueueCommand(command);
-        skippedWrites.addCause(command, SkippedWrites.ALL_SLOTS, error);
+        addCause(command, error);
         replies.storeReply(command, null, error.reply());
         advancePipeline();
     }
@@ -202,12 +215,15 @@ final class CommandPipeline {
     /** Returns the error of an {@link #addSkippedCommand} that applies to the next command. */
     @Nullable
     CallResult findErrorForAllSlots() {
-        return skippedWrites.findError(SkippedWrites.ALL_SLOTS, nextIndex, nextInputOffset);
+        return skippedWrites.findErrorForAllSlots(nextIndex, nextInputOffset);
     }
 
     /** Adds a data command. One without slots, a scan, runs after all earlier and before all later ones. */
     void addCommand(PendingCommand command, long requestBytes, Consumer<PendingCommand> action) {
         command.error = command.isWrite ? findErrorForAllSlots() : null;
+        if (command.error == null) {
+            command.error = skippedWrites.findDrainError();
+        }
         if (command.error != null) {
             command.batchableCommand = null;
         }
@@ -249,8 +265,8 @@ final class CommandPipeline {
             }
         };
         command.error = error;
-        if (successorError != null && command.isWrite) {
-            skippedWrites.addCauses(command, successorError);
+        if (successorError != null) {
+            addCause(command, successorError);
         }
         completeCommand(command, null, reply);
     }
@@ -291,6 +307,12 @@ final class CommandPipeline {
 
     private boolean hasExpiredInStall(PendingCommand command, byte[] reply) {
         return stallGuard.hasWaitedThroughStall(command.inputEndOffset) && RequestIds.findTimeRefusal(reply) != null;
+    }
+
+    private void addCause(PendingCommand command, CallResult successorError) {
+        if (!command.isWatch) {
+            skippedWrites.addCause(command, successorError, router.getEnvironment().getNanoTime());
+        }
     }
 
     private void enqueueCommand(PendingCommand command) {
@@ -349,7 +371,8 @@ final class CommandPipeline {
             CallResult error =
                     command.isWrite && command.error == null ? skippedWrites.findError(command) : command.error;
             if (error != null) {
-                skippedWrites.addCauses(command, error);
+                command.error = error;
+                addCause(command, error);
                 finishCommand(command, null, error.reply());
             } else {
                 Objects.requireNonNull(command.action).accept(command);

@@ -38,6 +38,9 @@ final class PendingCommand {
     /** The number of earlier commands of the connection. */
     long index;
 
+    /** A failed {@code WATCH} stops no write except its {@code EXEC}. */
+    boolean isWatch;
+
     long inputStartOffset;
     long inputEndOffset;
 
@@ -62,8 +65,8 @@ final class PendingCommand {
     @Nullable
     CallResult error;
 
-    /** One for each slot on which the writes behind this command must not run. */
-    List<SkippedWrites.Cause> skipCauses = List.of();
+    /** Set if the writes behind this command on its slots must not run. */
+    SkippedWrites.@Nullable Cause skipCause;
 
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;

@@ -1,16 +1,24 @@
 package io.shardgate.router.connection;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes the replies of a connection in the order of their commands, each in its command's protocol version. */
 final class ReplyQueue {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplyQueue.class);
     private static final int MAX_INLINE_CONVERSION_BYTES = 256 << 10;
+    private static final byte[] CLUSTERDOWN_PREFIX = "-CLUSTERDOWN ".getBytes(US_ASCII);
+    private static final byte[] BARE_CLUSTERDOWN = RespWriter.encodeError("CLUSTERDOWN");
 
     private final Router router;
     private final ClientChannel channel;
@@ -104,7 +112,13 @@ final class ReplyQueue {
         if (command.replyPrefix != null) {
             channel.writeBytes(command.replyPrefix);
         }
-        if (!command.isResp3 && isFieldMap(command, reply)) {
+        if (Arrays.mismatch(reply, CLUSTERDOWN_PREFIX) == CLUSTERDOWN_PREFIX.length) {
+            // After that prefix with its space, go-redis resends a whole pipeline, whose writes on other slots have run.
+            if (LOGGER.isDebugEnabled()) {
+                LOGGER.debug("Client {} gets {}", channel.getAddress(), new String(reply, 1, reply.length - 3, US_ASCII));
+            }
+            channel.writeBytes(BARE_CLUSTERDOWN);
+        } else if (!command.isResp3 && isFieldMap(command, reply)) {
             channel.writeBytes(new RespWriter()
                     .writeArrayHeader(2 * RespValues.readInteger(reply, 0))
                     .takeBytes());

@@ -6,16 +6,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a connection's writes from running behind one that a fault has skipped. That covers all input on its slot that had begun to
+ * Keeps a connection's writes from running behind a command that a fault has skipped. That covers all input on its slots that had begun to
  * arrive when its error was sent. Later input may be the client's reaction to the error, so it runs.
  *
- * <p>A write that the first cause covers is a cause too, for the input that the router has read when its own error is sent. The chain
- * ends there, because a slot that always has a write outstanding would otherwise never recover.
+ * <p>Each covered write is a cause too. Such a <em>chain</em> has no end while the slot's next write always arrives before the previous
+ * error is sent, because that error waits for the replies of other slots. The connection then <em>drains</em>: it refuses every new
+ * command, so that no error has to wait, until all errors are sent. See journal/bugs/unlock-behind-skipped-save.md.
  */
 final class SkippedWrites {
     /** A failed command. Both limits are infinite until its error has been sent. */
@@ -25,13 +26,25 @@ final class SkippedWrites {
         private long commandIndexLimit = Long.MAX_VALUE;
         private long inputOffsetLimit = Long.MAX_VALUE;
 
-        private Cause(CallResult error, @Nullable Cause firstCause) {
+        /** For the first cause of a chain, the last time at which the fault was known to last. */
+        private long faultNanos;
+
+        private Cause(CallResult error, @Nullable Cause firstCause, long faultNanos) {
             this.firstCause = firstCause;
             this.error = error;
+            this.faultNanos = faultNanos;
+        }
+
+        private Cause getFirstCause() {
+            return Objects.requireNonNullElse(firstCause, this);
+        }
+
+        private boolean isSent() {
+            return commandIndexLimit != Long.MAX_VALUE;
         }
 
         private void lowerInputLimit(long readBytes) {
-            if (commandIndexLimit != Long.MAX_VALUE) {
+            if (isSent()) {
                 inputOffsetLimit = Math.min(inputOffsetLimit, readBytes);
             }
             if (firstCause != null) {
@@ -44,69 +57,96 @@ final class SkippedWrites {
         }
     }
 
-    /** Stands for the slots of a command that failed before they were known. */
-    static final int ALL_SLOTS = -1;
+    /** Stands for the slots of a scan of all keys, or of a command that failed before they were known. */
+    private static final int ALL_SLOTS = -1;
+
+    private static final CallResult DRAINING = CallResult.createError(
+            CallResult.Status.CLUSTERDOWN,
+            "not executed, because the connection must first send the errors of the writes that a fault has skipped");
 
     private final Map<Integer, Cause> causesBySlot = new HashMap<>();
     private final List<Cause> writtenCauses = new ArrayList<>(0);
 
-    /** Makes the writes on {@code slot} that follow {@code command} end with {@code error}. */
-    void addCause(PendingCommand command, int slot, CallResult error) {
-        Cause earlier = causesBySlot.get(slot);
-        Cause firstCause = earlier != null && earlier.coversInput(command.index, command.inputStartOffset)
-                ? Objects.requireNonNullElse(earlier.firstCause, earlier)
-                : null;
-        if (firstCause != null && !firstCause.coversInput(command.index, command.inputStartOffset)) {
-            return;
-        }
-        Cause cause = new Cause(error, firstCause);
-        command.skipCauses =
-                Stream.concat(command.skipCauses.stream(), Stream.of(cause)).toList();
-        causesBySlot.put(slot, cause);
-    }
+    /** Present while the connection drains: the first cause of the chain that did not end. */
+    private @Nullable Cause drainCause;
 
-    /** Calls {@link #addCause} for each slot of {@code command}. */
-    void addCauses(PendingCommand command, CallResult error) {
+    /** Makes the writes that follow {@code command} on its slots end with {@code error}. */
+    void addCause(PendingCommand command, CallResult error, long nowNanos) {
+        Cause earlier = drainCause != null ? drainCause : findCause(command);
+        Cause cause = new Cause(error, earlier == null ? null : earlier.getFirstCause(), nowNanos);
+        command.skipCause = cause;
+        if (command.slots.length == 0) {
+            causesBySlot.put(ALL_SLOTS, cause);
+        }
         for (int slot : command.slots) {
-            addCause(command, slot, error);
+            causesBySlot.put(slot, cause);
         }
     }
 
     boolean isEmpty() {
-        return causesBySlot.isEmpty();
+        return causesBySlot.isEmpty() && drainCause == null;
     }
 
+    /** Returns the error of a cause on all slots that covers the command at this position. */
     @Nullable
-    CallResult findError(int slot, long commandIndex, long inputStartOffset) {
-        Cause cause = isEmpty() ? null : causesBySlot.get(slot);
-        return cause != null && cause.coversInput(commandIndex, inputStartOffset) ? cause.error : null;
+    CallResult findErrorForAllSlots(long commandIndex, long inputStartOffset) {
+        Cause cause = findCause(ALL_SLOTS, commandIndex, inputStartOffset);
+        return cause == null ? null : cause.error;
     }
 
     /** Returns the error of a cause on any slot of {@code command}. */
     @Nullable
     CallResult findError(PendingCommand command) {
-        CallResult error = null;
-        for (int index = 0; index < command.slots.length && error == null; index++) {
-            error = findError(command.slots[index], command.index, command.inputStartOffset);
-        }
-        return error;
+        Cause cause = findCause(command);
+        return cause == null ? null : cause.error;
+    }
+
+    /** Returns the error of every new command while the connection drains. */
+    @Nullable
+    CallResult findDrainError() {
+        return drainCause == null ? null : DRAINING;
     }
 
     void handleWrittenReply(PendingCommand command) {
-        if (!command.skipCauses.isEmpty()) {
-            writtenCauses.addAll(command.skipCauses);
+        if (command.skipCause != null) {
+            writtenCauses.add(command.skipCause);
         }
     }
 
-    /** Reports that the written replies have reached the socket. The limits describe the input that had arrived by then. */
-    void handleSentReplies(long commandIndexLimit, long readBytes, LongSupplier arrivedBytes) {
+    boolean hasWrittenErrors() {
+        return !writtenCauses.isEmpty();
+    }
+
+    /**
+     * Reports that the written replies have reached the socket. The limits describe the input that had arrived by then: {@code readBytes}
+     * has been read, and {@code arrivedBytes} bounds the rest of an incomplete pipeline.
+     */
+    void handleSentReplies(long commandIndexLimit, long readBytes, boolean isSocketEmpty, LongSupplier arrivedBytes) {
         for (Cause cause : writtenCauses) {
             cause.commandIndexLimit = commandIndexLimit;
-            cause.inputOffsetLimit = cause.firstCause == null
+            cause.inputOffsetLimit = cause.firstCause == null || !isSocketEmpty
                     ? arrivedBytes.getAsLong()
-                    : Math.max(readBytes, cause.firstCause.inputOffsetLimit);
+                    : Math.max(readBytes, cause.firstCause.isSent() ? cause.firstCause.inputOffsetLimit : 0);
         }
         writtenCauses.clear();
+    }
+
+    /** Starts to drain if a chain has outlasted its fault by {@code timeoutNanos}. The writes of a slot that is down fail in any case. */
+    void drainIfChainIsOverdue(long nowNanos, long timeoutNanos, IntPredicate isSlotDown) {
+        causesBySlot.forEach((slot, cause) -> {
+            Cause firstCause = cause.getFirstCause();
+            if (slot != ALL_SLOTS && isSlotDown.test(slot)) {
+                firstCause.faultNanos = nowNanos;
+            } else if (!cause.isSent() && cause.firstCause != null && nowNanos - firstCause.faultNanos >= timeoutNanos) {
+                firstCause.faultNanos = nowNanos;
+                drainCause = firstCause;
+            }
+        });
+    }
+
+    /** Reports that every complete command that has arrived has its reply in the socket. */
+    void endDrain() {
+        drainCause = null;
     }
 
     /** Replaces the estimates of the receive buffer, once the router has read all {@code readBytes} that had arrived. */
@@ -119,5 +159,18 @@ final class SkippedWrites {
     /** Forgets the causes that cover no input from this position on. */
     void removeCausesBefore(long commandIndex, long inputStartOffset) {
         causesBySlot.values().removeIf(cause -> !cause.coversInput(commandIndex, inputStartOffset));
+    }
+
+    private @Nullable Cause findCause(PendingCommand command) {
+        Cause cause = null;
+        for (int index = 0; index < command.slots.length && cause == null; index++) {
+            cause = findCause(command.slots[index], command.index, command.inputStartOffset);
+        }
+        return cause;
+    }
+
+    private @Nullable Cause findCause(int slot, long commandIndex, long inputStartOffset) {
+        Cause cause = causesBySlot.isEmpty() ? null : causesBySlot.get(slot);
+        return cause != null && cause.coversInput(commandIndex, inputStartOffset) ? cause : null;
     }
 }

@@ -15,6 +15,7 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -139,29 +140,46 @@ final class TransactionCommands {
             throw new CommandException("ERR WATCH inside MULTI is not allowed");
         }
         List<byte[]> keys = Arrays.asList(arguments).subList(1, arguments.length);
-        List<ShardCommand> parts = keys.stream()
-                .map(key -> new ShardCommand(router.getPools().computeShardId(key), InternalCommands.createWatch(key)))
-                .toList();
+        int[] slots = keys.stream()
+                .mapToInt(router.getPools()::computeClusterSlot)
+                .distinct()
+                .toArray();
         long requestBytes = Arguments.estimateHeapBytes(arguments);
         reserveBytes(requestBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
         if (transaction.watchStartNanos.isEmpty()) {
             transaction.watchStartNanos =
                     OptionalLong.of(router.getEnvironment().getNanoTime());
         }
-        PendingCommand watch = new PendingCommand(
-                keys.stream().mapToInt(router.getPools()::computeClusterSlot).toArray(), false, isResp3);
+        PendingCommand watch = new PendingCommand(slots, false, isResp3);
+        watch.isWatch = true;
         List<WatchedKey> watchedKeys =
                 keys.stream().map(key -> new WatchedKey(key, watch)).toList();
         transaction.watchedKeys.addAll(watchedKeys);
         pipeline.addCommand(
                 watch,
                 requestBytes,
-                pending -> dataCommands.sendParts(pending, parts, results -> {
+                pending -> dataCommands.sendParts(pending, createWatchParts(keys), results -> {
                     for (int i = 0; i < results.length; i++) {
                         watchedKeys.get(i).sequence = RespValues.readInteger(results[i].reply(), 0);
                     }
                     pipeline.completeCommand(pending, null, RespValues.OK);
                 }));
+    }
+
+    /** Returns a view that creates a part when it is accessed, because all parts together are much larger than {@code keys}. */
+    private List<ShardCommand> createWatchParts(List<byte[]> keys) {
+        return new AbstractList<>() {
+            @Override
+            public ShardCommand get(int index) {
+                byte[] key = keys.get(index);
+                return new ShardCommand(router.getPools().computeShardId(key), InternalCommands.createWatch(key));
+            }
+
+            @Override
+            public int size() {
+                return keys.size();
+            }
+        };
     }
 
     void addExec(boolean isResp3) {

@@ -112,6 +112,10 @@ public final class RequestDispatcher {
         }
     }
 
+    public boolean isShardDown(int shardId) {
+        return outages.isShardDown(shardId);
+    }
+
     public void submitRequest(ShardRequest shardRequest, Consumer<CallResult> callback) {
         boolean isWrite = shardRequest.command().isWrite();
 
@@ -517,15 +521,13 @@ public final class RequestDispatcher {
     }
 
     void completeRequest(RoutedRequest request, CallResult result, long nowNanos) {
-        if (request.isOrdered && result.status() == Status.TIMEOUT && request.mayBeApplied()) {
-            new WriteResolver(environment, settings, this, request).startResolution();
-        }
         removeRequest(request);
         request.transitionTo(State.COMPLETED);
         deliverResult(request, result, nowNanos);
     }
 
     private void removeRequest(RoutedRequest request) {
+        request.isOutcomeUnknown = request.mayBeApplied();
         request.stopWaiting();
         if (request.reservation.hasGroupBytes() && !excessRequests.isEmpty()) {
             excessRetryTask.deferRun();
@@ -543,6 +545,9 @@ public final class RequestDispatcher {
     }
 
     private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {
+        if (request.isOrdered && result.status() == Status.TIMEOUT && request.mayBeApplied()) {
+            new WriteResolver(environment, settings, this, request).startResolution();
+        }
         boolean isVote = request.isWrite && !request.hasEffect && result.status() == Status.EXECUTED;
         if (request.shardRequest.origin() != null && !isVote) {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);

@@ -61,9 +61,13 @@ final class ShardOutages {
         }
     }
 
+    boolean isShardDown(int shardId) {
+        Epoch failedEpoch = failedEpochsByShardId.isEmpty() ? null : failedEpochsByShardId.get(shardId);
+        return failedEpoch != null && failedEpoch.equals(getEpoch(shardId));
+    }
+
     boolean shouldEndRequest(RoutedRequest request, long nowNanos) {
-        Epoch failedEpoch = failedEpochsByShardId.isEmpty() ? null : failedEpochsByShardId.get(request.shardId);
-        boolean isDown = failedEpoch != null && failedEpoch.equals(getEpoch(request.shardId));
+        boolean isDown = isShardDown(request.shardId);
         // A member can answer a token read without its primary, so each member is asked first.
         if (isDown && (request.isWrite || request.isFreshRead || request.backoffNanos > 0)) {
             return true;

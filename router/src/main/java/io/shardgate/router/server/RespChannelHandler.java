@@ -276,6 +276,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
+    public boolean hasQueuedInput() {
+        return input.hasQueuedInput();
+    }
+
+    @Override
     public boolean isInputPaused() {
         return !channel.config().isAutoRead();
     }

@@ -119,8 +119,8 @@ class ClientConnectionTest {
         assertThat(firstClient.takeOutput()).isEmpty();
         environment.advanceMillis(200);
 
-        assertThat(firstClient.takeOutput()).matches("-CLUSTERDOWN .*\r\n\\+PONG\r\n");
-        assertThat(new RecordingClient(router).sendCommands("GET b", "PING")).matches("-CLUSTERDOWN .*\r\n\\+PONG\r\n");
+        assertThat(firstClient.takeOutput()).isEqualTo("-CLUSTERDOWN\r\n+PONG\r\n");
+        assertThat(new RecordingClient(router).sendCommands("GET b", "PING")).isEqualTo("-CLUSTERDOWN\r\n+PONG\r\n");
     }
 
     @Test

@@ -86,7 +86,7 @@ class HiddenCloseTest {
         fixture.environment.advanceMillis(60);
 
         assertNextRequest("SET a 1");
-        assertThat(client.takeOutput()).matches("-CLUSTERDOWN the request was not executed .*\r\n");
+        assertThat(client.takeOutput()).isEqualTo("-CLUSTERDOWN\r\n");
         assertThat(client.isClosed).isFalse();
     }
 

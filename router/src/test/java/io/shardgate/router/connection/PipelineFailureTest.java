@@ -15,6 +15,7 @@ import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.RouterFixture;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,7 +147,7 @@ class PipelineFailureTest {
         fixture.environment.advanceMillis(5);
         fixture.sendRefusal(fixture.takeOnlyRequest(), NO_SPACE);
 
-        assertThat(client.sendCommands(UNLOCK)).matches("-TIMEOUT .*\r\n(-CLUSTERDOWN .*\r\n){2}");
+        assertThat(client.sendCommands(UNLOCK)).matches("-TIMEOUT .*\r\n(-CLUSTERDOWN\r\n){2}");
     }
 
     @Test
@@ -198,7 +199,6 @@ class PipelineFailureTest {
             RouterFixture seedFixture = new RouterFixture();
             RecordingClient writer = new RecordingClient(seedFixture.router);
             long errorOffset = 0;
-            long firstErrorOffset = 0;
             long replyCount = 0;
             for (int stepIndex = 0; stepIndex < 200; stepIndex++) {
                 switch (random.nextInt(8)) {
@@ -217,7 +217,6 @@ class PipelineFailureTest {
                             } else if (random.nextInt(4) == 0) {
                                 seedFixture.sendRefusal(request, NO_SPACE);
                                 errorOffset = writer.getReceivedBytes();
-                                firstErrorOffset = errorOffset;
                             } else {
                                 seedFixture.sendReply(request, OK, 1);
                             }
@@ -230,7 +229,7 @@ class PipelineFailureTest {
                         .toList()) {
                     assertThat(line).as("seed=%d", seed).startsWith(++replyCount > errorOffset ? "+OK" : "-NOSPACE");
                     successCount += line.equals("+OK") ? 1 : 0;
-                    errorOffset = replyCount > firstErrorOffset ? errorOffset : writer.getReceivedBytes();
+                    errorOffset = line.equals("+OK") ? errorOffset : writer.getReceivedBytes();
                 }
             }
         }
@@ -286,7 +285,7 @@ class PipelineFailureTest {
     }
 
     @Test
-    void slotRecoversAlthoughOneOfItsErrorsIsAlwaysUnsent() {
+    void doesNotUnlockBehindALaterSkippedSaveWhoseErrorIsUnsent() {
         client.sendCommands(SAVE, "GET a", SAVE);
         var requests = fixture.takeRequests();
         fixture.sendRefusal(requests.getFirst(), NO_SPACE);
@@ -294,8 +293,44 @@ class PipelineFailureTest {
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("GET c");
         fixture.sendReply(requests.getLast(), OK, 1);
 
-        client.sendCommands(SAVE);
+        client.sendCommands(UNLOCK);
 
-        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(SAVE);
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    /** Each save arrives while the error of the previous one waits for a read. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slotRecoversAlthoughOneOfItsErrorsIsAlwaysUnsent(boolean hasIncompleteRequest) {
+        client.sendCommands(SAVE, "GET a", SAVE);
+        var requests = fixture.takeRequests();
+        fixture.sendRefusal(requests.getFirst(), NO_SPACE);
+        client.hasIncompleteRequest = hasIncompleteRequest;
+        requests = List.of(requests.getLast());
+        StringBuilder output = new StringBuilder();
+        for (int round = 0; requests.stream().allMatch(request -> request.message().requestId() == null); round++) {
+            assertThat(round).isLessThan(20);
+            fixture.environment.advanceMillis(100);
+            output.append(client.sendCommands("GET a", SAVE));
+            requests.forEach(request -> fixture.sendReply(request, OK, 1));
+            // The incomplete request is the next read.
+            client.connection.handleEmptySocket();
+            requests = fixture.takeRequests();
+        }
+
+        assertThat(client.isClosed).isFalse();
+        assertThat(output + client.takeOutput())
+                .matches("-NOSPACE .*\r\n(\\+OK\r\n-NOSPACE .*\r\n)+(-CLUSTERDOWN\r\n){2}");
+        assertThat(requests).map(RouterFixture::formatCommand).containsExactly("GET a", SAVE);
+    }
+
+    @Test
+    void doesNotUnlockFromTheSocketAfterAReadThatEndedBetweenCommands() {
+        client.receiveBufferBytes = 1 << 20;
+        client.sendCommands(SAVE);
+        client.isInputPaused = true;
+        fixture.sendRefusal(fixture.takeOnlyRequest(), NO_SPACE);
+
+        assertThat(client.sendCommands(UNLOCK)).matches("(-NOSPACE .*\r\n){2}");
     }
 }

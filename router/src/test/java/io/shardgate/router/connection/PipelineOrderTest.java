@@ -140,7 +140,7 @@ class PipelineOrderTest {
         assertThat(fixture.takeRequests())
                 .map(RouterFixture::formatCommand)
                 .allMatch(command -> command.matches("TYPE probe|TXN 3 REQUIREVERSION .*"));
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-CLUSTERDOWN .*\r\n){3}");
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-CLUSTERDOWN\r\n){3}");
     }
 
     @ParameterizedTest
@@ -201,7 +201,7 @@ class PipelineOrderTest {
         client.sendCommands("INCR b", "INCR b", "INCR b", "GET b");
         fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
         fixture.reportOutageForMillis(1_500);
-        assertThat(client.takeOutput()).matches(":1\r\n-TIMEOUT .*\r\n-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
+        assertThat(client.takeOutput()).matches(":1\r\n-TIMEOUT .*\r\n-TIMEOUT .*\r\n-CLUSTERDOWN\r\n");
     }
 
     @Test
@@ -214,7 +214,7 @@ class PipelineOrderTest {
         assertThat(fixture.takeRequests())
                 .map(RouterFixture::formatCommand)
                 .allMatch(command -> command.matches("TYPE probe|TXN 3 REQUIREVERSION .*"));
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n-CLUSTERDOWN .*\r\n");
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN\r\n-CLUSTERDOWN\r\n");
         assertThat(client.sendCommands("SET b 3")).startsWith("-CLUSTERDOWN");
     }
 

@@ -70,6 +70,11 @@ final class RecordingClient implements ClientChannel {
     }
 
     @Override
+    public boolean hasQueuedInput() {
+        return !queuedCommands.isEmpty();
+    }
+
+    @Override
     public boolean hasUnsentOutput() {
         return hasUnsentOutput;
     }

@@ -127,7 +127,7 @@ class RefusalTest {
         startingRouter.handleMessage(environment.getPeer("c0", "c0"), RouterFixture.INITIAL_MAP);
         writer.parseQueuedCommands();
 
-        assertThat(writer.takeOutput()).matches("(-CLUSTERDOWN .*\r\n){2}");
+        assertThat(writer.takeOutput()).matches("(-CLUSTERDOWN\r\n){2}");
         assertThat(environment.takeMessages(DataRequest.class)).isEmpty();
     }
 }

@@ -27,7 +27,7 @@ class ShardOutageTest {
         fixture.reportOutageForMillis(2_000);
         fixture.takeRequests();
 
-        assertThat(client.sendCommands(SAVE, "GET c", "SET a 1")).matches("(-CLUSTERDOWN .*\r\n){2}");
+        assertThat(client.sendCommands(SAVE, "GET c", "SET a 1")).matches("(-CLUSTERDOWN\r\n){2}");
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET a 1");
 
         endOutage();
@@ -73,7 +73,7 @@ class ShardOutageTest {
         client.sendCommands(prefix + SAVE, UNLOCK);
         byte[] requestId = fixture.takeOnlyRequest().message().requestId();
         fixture.reportOutageForMillis(3_500);
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN\r\n");
 
         var resolution = fixture.takeRequests().stream()
                 .filter(request -> request.message().requestId() != null)
@@ -83,7 +83,7 @@ class ShardOutageTest {
         assertThat(formatCommand(resolution)).startsWith(expectedResolution);
         assertThat(resolution.message().requestId()).isEqualTo(requestId);
         assertThat(client.sendCommands("SET {b}:save 2", "GET {b}:save", "SCAN 0"))
-                .matches("(-CLUSTERDOWN .*\r\n){3}");
+                .matches("(-CLUSTERDOWN\r\n){3}");
         assertThat(client.connection.hasFailedWrites()).isTrue();
 
         fixture.sendReply(resolution, FAILED_GUARD, 2);
@@ -153,6 +153,70 @@ class ShardOutageTest {
         assertThat(fixture.takeOnlyRequest().message().floorSequence()).isEqualTo(9);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "SESSION NEW REQID save-1 "})
+    void blocksTheSlotOfAWriteWhoseResendWaitsForAdmissionAtItsTimeout(String prefix) {
+        fixture = new RouterFixture(fixture.router.getSettings().withOrderedTimeout(3_000));
+        client = new RecordingClient(fixture.router);
+        client.sendCommands(prefix + SAVE);
+        var save = fixture.takeOnlyRequest();
+        // The check for a close behind this input holds the resend.
+        client.isInputPaused = true;
+        fixture.environment.advanceMillis(2_400);
+        fixture.sendRefusal(save, RefusalReason.OUTCOME_UNKNOWN);
+        fixture.environment.advanceMillis(600);
+        assertThat(client.takeOutput()).matches("-TIMEOUT the outcome of the write is unknown .*\r\n");
+
+        client.isInputPaused = false;
+        client.sendCommands("SET {b}:save 2");
+        fixture.environment.advanceMillis(300);
+
+        assertThat(fixture.takeOnlyRequest().message().requestId())
+                .isEqualTo(save.message().requestId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MGET a b", "EXISTS a b", "SCAN 0"})
+    void doesNotDeleteBehindAFailedReadOfItsSlot(String read) {
+        fixture.reportOutageForMillis(2_000);
+        fixture.takeRequests();
+        client.queueCommands(read, "DEL a");
+        client.parseQueuedCommands();
+        fixture.takeRequests().forEach(request -> fixture.sendReply(request, ":1\r\n", 1));
+        client.parseQueuedCommands();
+
+        assertThat(fixture.takeRequests()).isEmpty();
+        assertThat(client.takeOutput()).matches("(-CLUSTERDOWN\r\n){2}");
+        client.sendCommands("DEL a");
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("DEL a");
+    }
+
+    /** go-redis resends a whole pipeline whose first reply starts with "CLUSTERDOWN ". It may share its connection. */
+    @Test
+    void clusterDownHasNoDescription() {
+        fixture.reportOutageForMillis(2_000);
+
+        assertThat(client.sendCommands("GET b")).isEqualTo("-CLUSTERDOWN\r\n");
+        assertThat(client.sendCommands("GET b", "GET c")).matches("(-CLUSTERDOWN\r\n){2}");
+    }
+
+    @Test
+    void overlappingErrorsOfADownShardStopNoOtherSlot() {
+        fixture.reportOutageForMillis(2_000);
+        fixture.takeRequests();
+        client.sendCommands("GET a", SAVE);
+        for (int round = 0; round < 20; round++) {
+            var read = fixture.takeRequests().stream()
+                    .filter(request -> request.message().shardId() == 1)
+                    .toList()
+                    .getLast();
+            fixture.environment.advanceMillis(200);
+            client.sendCommands("GET a", SAVE);
+            fixture.sendReply(read, ":1\r\n", 1);
+            assertThat(client.takeOutput()).matches(":1\r\n-CLUSTERDOWN\r\n");
+        }
+    }
+
     @Test
     void orderedTimeoutIncludesTheWaitInUnparsedInput() {
         enableOrderedTimeout();
@@ -171,7 +235,7 @@ class ShardOutageTest {
     @Test
     void doesNotUnlockWhileTheErrorOfASkippedSaveIsUnsent() {
         fixture.reportOutageForMillis(2_000);
-        assertThat(client.sendCommands("SET {b}:position 1", "GET a", SAVE)).matches("-CLUSTERDOWN .*\r\n");
+        assertThat(client.sendCommands("SET {b}:position 1", "GET a", SAVE)).isEqualTo("-CLUSTERDOWN\r\n");
         markResponsive("a1");
         fixture.sendReply(
                 fixture.takeRequests().stream()
@@ -193,7 +257,7 @@ class ShardOutageTest {
         fixture.environment.advanceMillis(45_000);
         fixture.sendReply(save, "-REQIDEXPIRED the request ID is too old\r\n", 1);
 
-        assertThat(client.takeOutput()).matches("-REQIDEXPIRED .*\r\n-CLUSTERDOWN .*\r\n");
+        assertThat(client.takeOutput()).matches("-REQIDEXPIRED .*\r\n-CLUSTERDOWN\r\n");
     }
 
     @ParameterizedTest
@@ -212,7 +276,7 @@ class ShardOutageTest {
         }
         fixture.environment.advanceMillis(5_000);
 
-        assertThat(output + client.takeOutput()).matches("-" + errorCode + " .*\r\n");
+        assertThat(output + client.takeOutput()).matches(isDown ? "-CLUSTERDOWN\r\n" : "-NOSPACE .*\r\n");
         assertThat(fixture.takeRequests()).isEmpty();
     }
 
