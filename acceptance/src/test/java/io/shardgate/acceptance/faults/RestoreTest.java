@@ -48,7 +48,7 @@ class RestoreTest {
 
                 adoptWithoutStorageNodes(copy);
                 try (Jedis jedis = copy.connectJedis(0)) {
-                    assertThatThrownBy(() -> jedis.del(KEY)).hasMessageMatching("(CLUSTERDOWN|TIMEOUT) .*");
+                    assertThatThrownBy(() -> jedis.del(KEY)).hasMessageMatching("CLUSTERDOWN|TIMEOUT .*");
                 }
                 assertThat(readValue(original)).isEqualTo("current");
 

@@ -311,7 +311,8 @@ final class CommandPipeline {
 
     private void addCause(PendingCommand command, CallResult successorError) {
         if (!command.isWatch) {
-            skippedWrites.addCause(command, successorError, router.getEnvironment().getNanoTime());
+            skippedWrites.addCause(
+                    command, successorError, router.getEnvironment().getNanoTime());
         }
     }
 

@@ -37,6 +37,9 @@ final class DataCommands {
     /** With more arguments in flight, the parts of one read would expire behind each other on the nodes. */
     private static final int MAX_IN_FLIGHT_ARGUMENT_COUNT = 100_000;
 
+    /** Covers the objects of a part's result. */
+    private static final int RESULT_OVERHEAD_BYTES = 96;
+
     /** Each part of {@code DBSIZE} reads all heads of a shard. */
     private static final int MAX_COUNTING_SHARD_COUNT = 8;
 
@@ -221,7 +224,7 @@ final class DataCommands {
                 keyIndex -> Objects.requireNonNull(partIndexesByShardId.get(pools.computeShardId(keys.get(keyIndex)))));
     }
 
-    /** Sends the parts of one command, and waits for them. After an error it sends no further part, and keeps no further reply. */
+    /** Sends the parts of one command, and waits for them. At most one part waits for credit. After an error it sends no further part, and keeps no further reply. */
     private final class ResultCollector {
         private final PendingCommand pending;
         private final List<ShardCommand> parts;
@@ -236,6 +239,7 @@ final class DataCommands {
         private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
+        private long retainedBytes;
         private @Nullable CallResult error;
 
         ResultCollector(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
@@ -259,7 +263,10 @@ final class DataCommands {
         }
 
         private boolean canSendPart() {
-            return error == null && sentCount < parts.size() && inFlightArgumentCount < MAX_IN_FLIGHT_ARGUMENT_COUNT;
+            return error == null
+                    && sentCount < parts.size()
+                    && inFlightArgumentCount < MAX_IN_FLIGHT_ARGUMENT_COUNT
+                    && !origin.credit().hasWaitingRequest();
         }
 
         private int countArguments(int partIndex) {
@@ -276,14 +283,16 @@ final class DataCommands {
                 results[partIndex] = result;
                 replyBytes += result.reply().length;
                 // Combining the parts copies them.
-                account.addBytes(2L * result.reply().length);
+                long resultBytes = 2L * result.reply().length + RESULT_OVERHEAD_BYTES;
+                retainedBytes += resultBytes;
+                account.addBytes(resultBytes);
             }
             inFlightArgumentCount -= countArguments(partIndex);
             if (inFlightArgumentCount > 0 || canSendPart()) {
                 sendNextParts();
                 return;
             }
-            account.addBytes(-2 * replyBytes);
+            account.addBytes(-retainedBytes);
             if (!pending.isWrite) {
                 pipeline.getCredit().recordReadReply((int) replyBytes);
             }

@@ -78,6 +78,7 @@ final class PipelineCredit {
     private final class CommandCredit implements RequestCredit {
         private final PendingCommand command;
         private long remainingReplyBytes;
+        private int waitingCount;
 
         CommandCredit(PendingCommand command, long maxReplyBytes) {
             this.command = command;
@@ -120,6 +121,16 @@ final class PipelineCredit {
         public void awaitAdmission(BooleanSupplier retry) {
             waiters.add(new Waiter(command.index, retry));
             channel.handleProgress();
+        }
+
+        @Override
+        public void addWaitingCount(int deltaCount) {
+            waitingCount += deltaCount;
+        }
+
+        @Override
+        public boolean hasWaitingRequest() {
+            return waitingCount > 0;
         }
     }
 }

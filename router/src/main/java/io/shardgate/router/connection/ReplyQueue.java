@@ -113,9 +113,11 @@ final class ReplyQueue {
             channel.writeBytes(command.replyPrefix);
         }
         if (Arrays.mismatch(reply, CLUSTERDOWN_PREFIX) == CLUSTERDOWN_PREFIX.length) {
-            // After that prefix with its space, go-redis resends a whole pipeline, whose writes on other slots have run.
+            // After that prefix with its space, go-redis resends a whole pipeline, whose writes on other slots have
+            // run.
             if (LOGGER.isDebugEnabled()) {
-                LOGGER.debug("Client {} gets {}", channel.getAddress(), new String(reply, 1, reply.length - 3, US_ASCII));
+                LOGGER.debug(
+                        "Client {} gets {}", channel.getAddress(), new String(reply, 1, reply.length - 3, US_ASCII));
             }
             channel.writeBytes(BARE_CLUSTERDOWN);
         } else if (!command.isResp3 && isFieldMap(command, reply)) {

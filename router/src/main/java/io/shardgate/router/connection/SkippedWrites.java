@@ -137,7 +137,9 @@ final class SkippedWrites {
             Cause firstCause = cause.getFirstCause();
             if (slot != ALL_SLOTS && isSlotDown.test(slot)) {
                 firstCause.faultNanos = nowNanos;
-            } else if (!cause.isSent() && cause.firstCause != null && nowNanos - firstCause.faultNanos >= timeoutNanos) {
+            } else if (!cause.isSent()
+                    && cause.firstCause != null
+                    && nowNanos - firstCause.faultNanos >= timeoutNanos) {
                 firstCause.faultNanos = nowNanos;
                 drainCause = firstCause;
             }

@@ -140,6 +140,8 @@ final class TransactionCommands {
             throw new CommandException("ERR WATCH inside MULTI is not allowed");
         }
         List<byte[]> keys = Arrays.asList(arguments).subList(1, arguments.length);
+        // This throws for an invalid key.
+        keys.forEach(InternalCommands::createWatch);
         int[] slots = keys.stream()
                 .mapToInt(router.getPools()::computeClusterSlot)
                 .distinct()

@@ -26,4 +26,11 @@ public interface RequestCredit {
 
     /** Calls {@code retry} after each progress of the connection, until it returns true. Only an ordered request waits. */
     default void awaitAdmission(BooleanSupplier retry) {}
+
+    /** Counts the requests with this credit that wait for admission. They hold memory that no credit covers. */
+    default void addWaitingCount(int deltaCount) {}
+
+    default boolean hasWaitingRequest() {
+        return false;
+    }
 }

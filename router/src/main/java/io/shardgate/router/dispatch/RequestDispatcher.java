@@ -172,8 +172,16 @@ public final class RequestDispatcher {
     }
 
     private void awaitAdmission(RoutedRequest request) {
-        excessRequests.add(request);
+        if (excessRequests.add(request)) {
+            request.getOrigin().credit().addWaitingCount(1);
+        }
         request.getOrigin().credit().awaitAdmission(() -> retryExcessRequest(request, environment.getNanoTime()));
+    }
+
+    private void removeExcessRequest(RoutedRequest request) {
+        if (!excessRequests.isEmpty() && excessRequests.remove(request)) {
+            request.getOrigin().credit().addWaitingCount(-1);
+        }
     }
 
     /** Returns whether {@code request} no longer waits for admission. */
@@ -184,7 +192,7 @@ public final class RequestDispatcher {
         request.recordWait(nowNanos);
         CallResult error = findDueError(request, nowNanos);
         if (error != null) {
-            excessRequests.remove(request);
+            removeExcessRequest(request);
             deliverResult(request, error, nowNanos);
         }
         return error != null || (!request.isAwaitingCloseCheck() && tryAddRequest(request, nowNanos));
@@ -220,9 +228,7 @@ public final class RequestDispatcher {
         } else if (request.isOrdered && !reserveExpectedReply(request)) {
             return false;
         }
-        if (!excessRequests.isEmpty()) {
-            excessRequests.remove(request);
-        }
+        removeExcessRequest(request);
         requests.addRequest(request);
         if (request.isInSparseFlow && TrafficClass.INTERACTIVE.includesFlow(request.flowId)) {
             requestsSinceSparseRequest = 0;

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,36 @@ class MemoryLimitTest {
         fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 6);
         assertThat(client.takeOutput()).endsWith(LARGE_REPLY + ":1\r\n");
         assertThat(client.connection.getBufferedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WATCH", "EXISTS"})
+    void submitsNoFurtherPartWhileOneWaitsForCredit(String name) {
+        RouterFixture largeFixture = RouterFixture.createWithShardCount(4_096);
+        RecordingClient reader = new RecordingClient(largeFixture.router, pool);
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        reader.sendCommands(name
+                + IntStream.range(0, 20_000).mapToObj(index -> " k" + index).collect(Collectors.joining()));
+
+        // Each request that starts to wait reports progress.
+        assertThat(reader.progressCount).isLessThan(5);
+
+        holder.closeAccount();
+        String output = "";
+        for (int round = 0; round < 100 && output.isEmpty(); round++) {
+            reader.serviceConnection();
+            largeFixture.environment.advanceMillis(1);
+            largeFixture.takeRequests().forEach(request -> largeFixture.sendReply(request, ":0\r\n", 1));
+            output = reader.takeOutput();
+        }
+        assertThat(output).isEqualTo(name.equals("WATCH") ? "+OK\r\n" : ":0\r\n");
+        assertThat(reader.owner.account.getCommandBytes()).isZero();
+    }
+
+    @Test
+    void refusesAWatchWithAnOversizedKey() {
+        assertThat(client.sendCommands("WATCH b " + "k".repeat(100_000))).startsWith("-TOOLARGE");
+        assertThat(fixture.takeRequests()).isEmpty();
     }
 
     @ParameterizedTest

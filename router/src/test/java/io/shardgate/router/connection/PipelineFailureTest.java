@@ -308,7 +308,9 @@ class PipelineFailureTest {
         client.hasIncompleteRequest = hasIncompleteRequest;
         requests = List.of(requests.getLast());
         StringBuilder output = new StringBuilder();
-        for (int round = 0; requests.stream().allMatch(request -> request.message().requestId() == null); round++) {
+        for (int round = 0;
+                requests.stream().allMatch(request -> request.message().requestId() == null);
+                round++) {
             assertThat(round).isLessThan(20);
             fixture.environment.advanceMillis(100);
             output.append(client.sendCommands("GET a", SAVE));

@@ -20,6 +20,7 @@ final class RecordingClient implements ClientChannel {
     boolean hasUnsentOutput;
     boolean isOutputAcknowledged;
     boolean isAtInputLimit;
+    int progressCount;
     long receivedCount;
     long receiveBufferBytes;
     private long writtenBytes;
@@ -148,6 +149,11 @@ final class RecordingClient implements ClientChannel {
     @Override
     public CreditAccount getCreditAccount() {
         return owner.account;
+    }
+
+    @Override
+    public void handleProgress() {
+        progressCount++;
     }
 
     @Override
