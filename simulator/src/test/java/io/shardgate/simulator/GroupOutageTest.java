@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Ordered commands while group 0, which has the key "b", is down. The key "a" is in group 1. */
+/** Ordered commands while group 0, which has the key "b", is down. The keys "a" and "d" are in group 1. */
 class GroupOutageTest {
     private final Scenario scenario = new Scenario(2, 2);
     private final List<StorageHost> members = scenario.cluster.getGroupHosts(0);
@@ -37,9 +37,9 @@ class GroupOutageTest {
         scenario.runForMillis(6_000);
         assertThat(listFirstWords(replies)).containsExactly("TIMEOUT", "CLUSTERDOWN", "1");
 
-        List<Reply> laterReplies = scenario.startPipeline("MGET a b", "DEL {b}:lock", "INCR a");
+        List<Reply> laterReplies = scenario.startPipeline("MGET a b", "DEL {b}:lock", "INCR a", "INCR d");
         scenario.runForMillis(50);
-        assertThat(listFirstWords(laterReplies)).containsExactly("CLUSTERDOWN", "CLUSTERDOWN", "2");
+        assertThat(listFirstWords(laterReplies)).containsExactly("CLUSTERDOWN", "CLUSTERDOWN", "CLUSTERDOWN", "1");
 
         paused.forEach(host -> host.setPaused(false));
         scenario.checkRecovery();
