@@ -15,6 +15,8 @@ import { NO_SEQUENCE } from "./token.js";
 import { NO_SHARD, type Topology } from "./topology.js";
 
 const MAX_REPLACEMENT_COUNT = 3;
+/** The router refuses a transaction with more participants. */
+const MAX_PARTICIPANT_COUNT = 15;
 
 /** The state that all calls of a client share. */
 export interface CallContext {
@@ -35,6 +37,8 @@ export class Call {
 
   private readonly shardId: number;
   private readonly sequence: bigint;
+  /** The text that follows `sequence` on a connection with ENTRIES. */
+  private readonly participantEntries: string;
   private readonly isFresh: boolean;
   private readonly invalidationCount: number;
   private requestId = "";
@@ -50,9 +54,10 @@ export class Call {
     private readonly resolveResult: (result: unknown) => void,
     private readonly rejectResult: (error: Error) => void,
   ) {
-    this.shardId = context.topology.findShardId(command.hashTag);
+    this.shardId = this.findShardId(command.hashTag);
     this.invalidationCount = entries.beginCall();
     this.sequence = entries.getSequence(this.shardId);
+    this.participantEntries = command.participantTags.length > 0 ? this.formatParticipantEntries() : "";
     this.isFresh = command.isFresh || (this.sequence !== NO_SEQUENCE && !entries.hasOwnEntry(this.shardId));
     if (command.isWrite) {
       this.requestId = command.requestId ?? generateRequestId(context.requestIdClock.getTimeMillis(this.shardId));
@@ -61,12 +66,12 @@ export class Call {
   }
 
   /** Returns the CALL envelope and the command. */
-  encodeRequest(callId: number, nowMillis: number): [string, string | Buffer] {
+  encodeRequest(callId: number, nowMillis: number, supportsEntries: boolean): [string, string | Buffer] {
     const remainingMillis = Math.max(0, Math.floor(this.deadlineMillis - nowMillis));
     const envelope = [
       "CALL",
       `${callId}`,
-      `${this.sequence}`,
+      `${this.sequence}${supportsEntries ? this.participantEntries : ""}`,
       this.isFresh ? "1" : "0",
       this.requestId,
       `${remainingMillis}`,
@@ -122,6 +127,18 @@ export class Call {
     this.participants.push([shardId, sequence]);
   }
 
+  private findShardId(hashTag: string): number {
+    return this.context.topology.findShardId(hashTag, this.entries.importedSplitIds);
+  }
+
+  private formatParticipantEntries(): string {
+    return [...new Set(this.command.participantTags.map((hashTag) => this.findShardId(hashTag)))]
+      .filter((shardId) => this.entries.getSequence(shardId) !== NO_SEQUENCE)
+      .slice(0, MAX_PARTICIPANT_COUNT)
+      .map((shardId) => `,${shardId}=${this.entries.getSequence(shardId)}`)
+      .join("");
+  }
+
   /** Replaces a generated request ID if `errorText` refuses its time and no attempt can have been applied. */
   private replaceRequestId(errorText: string): boolean {
     const suggestedMillis = findSuggestedTime(errorText);
@@ -147,12 +164,12 @@ export class Call {
     const { topology } = this.context;
     // A router announces a new pool or child before its first reply from it.
     const isShardOutdated = this.shardId === NO_SHARD || topology.isSplit(this.shardId);
-    const shardId = isShardOutdated ? topology.findShardId(this.command.hashTag) : this.shardId;
+    const shardId = isShardOutdated ? this.findShardId(this.command.hashTag) : this.shardId;
     if (shardId === NO_SHARD) return;
     const dropsOtherEntries = encodedSequence < NO_SEQUENCE;
     const sequence = dropsOtherEntries ? -3n - encodedSequence : encodedSequence;
     if (sequence !== NO_SEQUENCE) this.entries.raiseEntry(shardId, sequence, this.invalidationCount);
-    else if (hasRevealedState) this.entries.invalidateEntry(shardId);
+    else if (hasRevealedState) this.entries.foldEntry(shardId);
     if (!dropsOtherEntries) return;
     this.entries.invalidateOtherEntries(shardId);
     for (const participant of this.participants ?? []) this.entries.addParticipant(...participant);

@@ -31,9 +31,7 @@ export class Client {
 
   /** Continues the session of a token from any client or from SESSION. Throws BADTOKEN if it is invalid. */
   resumeSession(token: string): Session {
-    const { topology } = this.#dispatcher;
-    const sequences = parseToken(topology.clusterId, token);
-    for (const shardId of sequences.keys()) topology.addShard(shardId);
+    const sequences = parseToken(this.#dispatcher.topology.clusterId, token);
     return new Session(this.#dispatcher, new SessionEntries(sequences));
   }
 

@@ -18,11 +18,13 @@ export class Command<T> {
     readonly isWrite: boolean,
     readonly isFresh = false,
     readonly requestId?: string,
+    /** The other hash tags of a transaction. */
+    readonly participantTags: readonly string[] = [],
   ) {}
 
   /** The read also sees what other sessions have just written. */
   withFreshRead(): Command<T> {
-    return new Command(this.argumentList, this.decodeReply, this.hashTag, this.isWrite, true, this.requestId);
+    return new Command(this.argumentList, this.decodeReply, this.hashTag, this.isWrite, true, this.requestId, this.participantTags);
   }
 
   /** The write takes effect at most once for `requestId`, also across restarts of this process. */
@@ -31,7 +33,7 @@ export class Command<T> {
     if (byteCount < 1 || byteCount > MAX_REQUEST_ID_BYTES) {
       throw new RangeError(`requestId=${requestId} must be a string of 1 to ${MAX_REQUEST_ID_BYTES} bytes`);
     }
-    return new Command(this.argumentList, this.decodeReply, this.hashTag, this.isWrite, this.isFresh, requestId);
+    return new Command(this.argumentList, this.decodeReply, this.hashTag, this.isWrite, this.isFresh, requestId, this.participantTags);
   }
 }
 
@@ -45,7 +47,9 @@ export function createCommandFromList<T>(decodeReply: Decoder<T>, name: string, 
   const upperCaseName = name.toUpperCase();
   const argumentList = [upperCaseName, ...operands.map(convertArgument)];
   const hashTag = findCommandHashTag(upperCaseName, argumentList);
-  return new Command(argumentList, decodeReply, hashTag, !READ_NAMES.has(upperCaseName));
+  // The session's entry does not cover a write whose reply was lost.
+  const isFresh = upperCaseName === "GETREPLY";
+  return new Command(argumentList, decodeReply, hashTag, !READ_NAMES.has(upperCaseName), isFresh);
 }
 
 function findCommandHashTag(name: string, argumentList: (string | Buffer)[]): string {

@@ -9,6 +9,8 @@ import type { Topology } from "./topology.js";
 
 export const TIMER_INTERVAL_MILLIS = 50;
 const PROBE_INTERVAL_MILLIS = 30_000;
+/** The options that routers of the current release, of 0.3.0 and of 0.2.0 accept, beside those that all accept. */
+const OPTIONS_BY_RELEASE = [["TRANSACTIONS", "SPLITS", "ENTRIES"], ["TRANSACTIONS", "SPLITS"], []];
 
 export interface ConnectionListener {
   readonly settings: ResolvedSettings;
@@ -27,7 +29,7 @@ export class Connection {
 
   private readonly socket: net.Socket;
   private isAuthenticating = false;
-  private hasRepeatedHandshake = false;
+  private refusedHandshakeCount = 0;
   private isClosed = false;
   private nextCallId = 0;
   private output = "";
@@ -78,7 +80,7 @@ export class Connection {
   /** Buffers the call until flushOutput, and returns its approximate size. */
   writeCall(call: Call, nowMillis: number): number {
     const callId = this.nextCallId++;
-    const [envelope, body] = call.encodeRequest(callId, nowMillis);
+    const [envelope, body] = call.encodeRequest(callId, nowMillis, this.refusedHandshakeCount === 0);
     this.pendingCalls.set(callId, call);
     call.isAwaitingReply = true;
     call.lastRouter = this.router;
@@ -128,7 +130,7 @@ export class Connection {
   }
 
   private sendMultiplex(): void {
-    const laterOptions = this.hasRepeatedHandshake ? [] : ["TRANSACTIONS", "SPLITS"];
+    const laterOptions = OPTIONS_BY_RELEASE[this.refusedHandshakeCount] ?? [];
     this.sendCommand([
       "MULTIPLEX",
       "FRAGMENTS",
@@ -161,12 +163,13 @@ export class Connection {
     }
   }
 
-  /** A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while that router runs. */
+  /** A router of an earlier release refuses the later options. */
   private handleConnectionError(errorText: string): void {
-    if (this.isReady || this.hasRepeatedHandshake || !errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
+    const hasEarlierRelease = this.refusedHandshakeCount < OPTIONS_BY_RELEASE.length - 1;
+    if (this.isReady || !hasEarlierRelease || !errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
       this.closeSocket(errorText);
     } else {
-      this.hasRepeatedHandshake = true;
+      this.refusedHandshakeCount++;
       this.sendMultiplex();
     }
   }

@@ -6,7 +6,7 @@ const MAX_IDLE_ENTRY_COUNT = 64;
 interface Entry {
   sequence: bigint;
   isValid: boolean;
-  /** While it is invalid, calls carry it as a folded sequence, because it may precede a transaction. */
+  /** While it is invalid, calls carry it as a folded sequence, because it may precede a transaction or a duplicate. */
   isFolded: boolean;
 }
 
@@ -23,12 +23,20 @@ export class SessionEntries {
   /** The invalidationCount after the last invalidateOtherEntries, which also covers the entries that were missing. */
   private lastDropCount = 0;
 
+  /** The splits that the imported token shows. They apply to no other session, because a token may be forged. */
+  readonly importedSplitIds = new Set<number>();
+
   constructor(sequences = new Map<number, bigint>()) {
     for (const [shardId, encodedSequence] of sequences) {
-      const sequence = unfoldSequence(encodedSequence);
+      let sequence = unfoldSequence(encodedSequence);
       const isFolded = sequence !== encodedSequence;
-      const isValid = listAncestorIds(shardId).every((id) => unfoldSequence(sequences.get(id) ?? 0n) <= sequence);
-      this.entries.set(shardId, { sequence, isValid: isValid && !isFolded, isFolded });
+      for (const ancestorId of listAncestorIds(shardId)) {
+        this.importedSplitIds.add(ancestorId);
+        // An unfolded entry supersedes its folded ancestors, and is at least as high as the others.
+        const inherited = sequences.get(ancestorId) ?? NO_SEQUENCE;
+        if (!isFolded && inherited > sequence && foldSequence(inherited) !== inherited) sequence = inherited;
+      }
+      this.entries.set(shardId, { sequence, isValid: !isFolded, isFolded });
     }
   }
 
@@ -76,8 +84,10 @@ export class SessionEntries {
     });
   }
 
-  invalidateEntry(shardId: number): void {
-    this.replaceEntry(shardId, { sequence: NO_SEQUENCE, isValid: false, isFolded: false });
+  /** Makes the next read fresh. The sequence stays, so that the shard can refuse it after a forced recovery. */
+  foldEntry(shardId: number): void {
+    const sequence = this.findNearestEntry(shardId)?.sequence ?? NO_SEQUENCE;
+    this.replaceEntry(shardId, { sequence, isValid: false, isFolded: true });
     this.invalidationCount++;
   }
 
@@ -91,7 +101,10 @@ export class SessionEntries {
   }
 
   invalidateAllEntries(): void {
-    for (const shardId of [...this.entries.keys()]) this.invalidateEntry(shardId);
+    for (const shardId of this.entries.keys()) {
+      this.entries.set(shardId, { sequence: NO_SEQUENCE, isValid: false, isFolded: false });
+    }
+    this.invalidationCount++;
   }
 
   exportSequences(): Map<number, bigint> {

@@ -72,8 +72,8 @@ export class Topology {
     return this.splitShardIds.has(shardId);
   }
 
-  /** Returns the smallest known shard that contains `hashTag`. */
-  findShardId(hashTag: string): number {
+  /** Returns the smallest known shard that contains `hashTag`. `otherSplitIds` are the splits that only one session knows. */
+  findShardId(hashTag: string, otherSplitIds?: ReadonlySet<number>): number {
     const nameEnd = this.hasPools && hashTag.startsWith("@") ? hashTag.indexOf(":") : -1;
     const pool = this.pools.get(nameEnd < 0 ? "default" : hashTag.slice(1, nameEnd));
     if (!pool) return NO_SHARD;
@@ -83,11 +83,13 @@ export class Topology {
     let firstSlot = Math.floor((rootIndex * SLOT_COUNT) / pool.shardCount);
     let endSlot = Math.floor(((rootIndex + 1) * SLOT_COUNT) / pool.shardCount);
     let shardId = rootId;
-    for (let node = 1; this.isSplit(shardId); shardId = rootId + SLOT_COUNT * (node - 1)) {
+    let node = 1;
+    while (this.isSplit(shardId) || otherSplitIds?.has(shardId)) {
       const middleSlot = (firstSlot + endSlot + 1) >> 1;
       if (slot < middleSlot) endSlot = middleSlot;
       else firstSlot = middleSlot;
       node = 2 * node + (slot < middleSlot ? 0 : 1);
+      shardId = rootId + SLOT_COUNT * (node - 1);
     }
     return shardId;
   }

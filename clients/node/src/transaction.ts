@@ -53,6 +53,8 @@ export class Transaction {
       steps[0].hashTag,
       steps.some((step) => step.isWrite),
       steps.some((step) => step.isFresh),
+      undefined,
+      [...new Set(steps.map((step) => step.hashTag))].slice(1),
     );
   }
 

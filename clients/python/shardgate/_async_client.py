@@ -69,10 +69,7 @@ class AsyncClient:
 
     def resume_session(self, token: str) -> AsyncSession:
         """Continues the session of a token from any client or from SESSION. Raises BADTOKEN if it is invalid."""
-        sequences = parse_token(self._dispatcher.topology.cluster_id, token)
-        for shard_id in sequences:
-            self._dispatcher.topology.add_shard(shard_id)
-        return AsyncSession(self._dispatcher, sequences)
+        return AsyncSession(self._dispatcher, parse_token(self._dispatcher.topology.cluster_id, token))
 
     def close(self) -> None:
         """Unfinished calls fail with CLOSED."""

@@ -19,6 +19,8 @@ from ._token import NO_SEQUENCE
 from ._topology import NO_SHARD, Topology
 
 _MAX_REPLACEMENT_COUNT = 3
+# The router refuses a transaction with more participants.
+_MAX_PARTICIPANT_COUNT = 15
 
 # Receives the result of a call, or its ShardgateError.
 OutcomeHandler: TypeAlias = Callable[[Any], None]
@@ -59,9 +61,11 @@ class Call:
         self._has_unknown_attempt = False
         self._replacement_count = 0
         self._participants: tuple[tuple[int, int], ...] = ()
-        self._shard_id = shard_id = context.topology.find_shard_id(command.hash_tag)
+        self._shard_id = shard_id = self._find_shard_id(command.hash_tag)
         self._invalidation_count = entries.begin_call()
         self._sequence = entries.get_sequence(shard_id)
+        # The text that follows the sequence on a connection with ENTRIES.
+        self._participant_entries = self._format_participant_entries() if command.participant_tags else ""
         self._is_fresh = command.is_fresh or (self._sequence != NO_SEQUENCE and not entries.has_own_entry(shard_id))
         self._request_id = ""
         if command.is_write:
@@ -69,9 +73,10 @@ class Call:
             self._request_id = command.request_id or generate_request_id(clock.get_time_millis(shard_id))
         context.unfinished_calls[self] = None
 
-    def encode_request(self, call_id: int, now: float) -> bytes:
+    def encode_request(self, call_id: int, now: float, supports_entries: bool) -> bytes:
         remaining_millis = max(0, int((self.deadline - now) * 1000))
-        envelope = (b"CALL", call_id, self._sequence, int(self._is_fresh), self._request_id, remaining_millis)
+        sequence = f"{self._sequence}{self._participant_entries}" if supports_entries else self._sequence
+        envelope = (b"CALL", call_id, sequence, int(self._is_fresh), self._request_id, remaining_millis)
         # The type stub of hiredis declares a tuple of one element.
         request: bytes = pack_command(envelope + self._command.arguments)  # type: ignore[arg-type]
         return request
@@ -110,6 +115,15 @@ class Call:
         else:
             self._handle_outcome(NotAppliedError(error_text))
 
+    def _find_shard_id(self, hash_tag: bytes) -> int:
+        return self._context.topology.find_shard_id(hash_tag, self._entries.imported_split_ids)
+
+    def _format_participant_entries(self) -> str:
+        shard_ids = map(self._find_shard_id, self._command.participant_tags)
+        sequences = {shard_id: self._entries.get_sequence(shard_id) for shard_id in shard_ids}
+        entries = [f",{shard_id}={sequence}" for shard_id, sequence in sequences.items() if sequence != NO_SEQUENCE]
+        return "".join(entries[:_MAX_PARTICIPANT_COUNT])
+
     def _replace_request_id(self, error_text: str) -> bool:
         """Replaces a generated request ID if error_text refuses its time and no attempt can have been applied."""
         suggested_millis = find_suggested_time(error_text)
@@ -141,7 +155,7 @@ class Call:
         shard_id = self._shard_id
         # A router announces a new pool or child before its first reply from it.
         if shard_id == NO_SHARD or shard_id in topology.split_shard_ids:
-            shard_id = topology.find_shard_id(self._command.hash_tag)
+            shard_id = self._find_shard_id(self._command.hash_tag)
         if shard_id == NO_SHARD:
             return
         drops_other_entries = encoded_sequence < NO_SEQUENCE
@@ -149,7 +163,7 @@ class Call:
         if sequence != NO_SEQUENCE:
             self._entries.raise_entry(shard_id, sequence, self._invalidation_count)
         elif has_revealed_state:
-            self._entries.invalidate_entry(shard_id)
+            self._entries.fold_entry(shard_id)
         if drops_other_entries:
             self._entries.invalidate_other_entries(shard_id)
             for participant in self._participants:

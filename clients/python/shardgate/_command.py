@@ -28,6 +28,8 @@ class Command(Generic[T_co]):
     is_write: bool
     is_fresh: bool = False
     request_id: str | None = None
+    # The other hash tags of a transaction.
+    participant_tags: tuple[bytes, ...] = ()
 
     def with_fresh_read(self) -> Self:
         """The read also sees what other sessions have just written."""
@@ -44,14 +46,19 @@ def create_command(decode_reply: Decoder[T_co], name: str, *operands: Argument) 
     """Builds any data command whose keys share a slot. The router checks its syntax."""
     name = name.upper()
     arguments = (name.encode(), *map(_encode_argument, operands))
-    return Command(arguments, decode_reply, _find_hash_tag(name, arguments), name not in _READ_NAMES)
+    # The session's entry does not cover a write whose reply was lost.
+    is_fresh = name == "GETREPLY"
+    return Command(arguments, decode_reply, _find_hash_tag(name, arguments), name not in _READ_NAMES, is_fresh)
 
 
 def _encode_argument(argument: Argument) -> bytes:
     if isinstance(argument, str):
         return argument.encode()
-    if isinstance(argument, (int, float)) and not isinstance(argument, bool):
-        return str(argument).encode()
+    # A subclass, such as an enum, may format itself as a name.
+    if isinstance(argument, int) and not isinstance(argument, bool):
+        return int.__repr__(argument).encode()
+    if isinstance(argument, float):
+        return float.__repr__(argument).encode()
     if isinstance(argument, (bytes, bytearray, memoryview)):
         return bytes(argument)
     raise TypeError(f"an argument has type={type(argument).__name__}, expected str, bytes, int or float")

@@ -12,6 +12,8 @@ from ._topology import Topology
 
 TIMER_INTERVAL_SECONDS = 0.05
 _PROBE_INTERVAL_SECONDS = 30
+# The options that routers of the current release, of 0.3.0 and of 0.2.0 accept, beside those that all accept.
+_OPTIONS_BY_RELEASE = (("TRANSACTIONS", "SPLITS", "ENTRIES"), ("TRANSACTIONS", "SPLITS"), ())
 
 
 class ConnectionListener(Protocol):
@@ -37,7 +39,7 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._reader = Reader()
         self._is_authenticating = self._settings.password is not None
-        self._has_repeated_handshake = False
+        self._refused_handshake_count = 0
         self._is_writable = True
         self._is_closed = False
         self._next_call_id = 0
@@ -60,7 +62,7 @@ class Connection(asyncio.Protocol):
 
     def write_call(self, call: Call, now: float) -> int:
         """Buffers the call until flush_output, and returns its size."""
-        request = call.encode_request(self._next_call_id, now)
+        request = call.encode_request(self._next_call_id, now, self._refused_handshake_count == 0)
         self.pending_calls[self._next_call_id] = call
         self._next_call_id += 1
         call.is_awaiting_reply = True
@@ -129,7 +131,7 @@ class Connection(asyncio.Protocol):
             self.close_socket(f"{type(error).__name__}: {error}")
 
     def _send_multiplex(self) -> None:
-        later_options = () if self._has_repeated_handshake else ("TRANSACTIONS", "SPLITS")
+        later_options = _OPTIONS_BY_RELEASE[self._refused_handshake_count]
         self._send_command(
             "MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", self._listener.client_name, *later_options
         )
@@ -154,10 +156,10 @@ class Connection(asyncio.Protocol):
             self._listener.handle_ready()
 
     def _handle_connection_error(self, error_text: str) -> None:
-        """A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while it runs."""
+        """A router of an earlier release refuses the later options."""
         is_option_refused = error_text.startswith("ERR syntax error; expected MULTIPLEX")
-        if is_option_refused and not self.is_ready and not self._has_repeated_handshake:
-            self._has_repeated_handshake = True
+        if is_option_refused and not self.is_ready and self._refused_handshake_count < len(_OPTIONS_BY_RELEASE) - 1:
+            self._refused_handshake_count += 1
             self._send_multiplex()
         else:
             self.close_socket(error_text)

@@ -10,7 +10,7 @@ _MAX_IDLE_ENTRY_COUNT = 64
 class _Entry:
     sequence: int
     is_valid: bool
-    # While it is invalid, calls carry it as a folded sequence, because it may precede a transaction.
+    # While it is invalid, calls carry it as a folded sequence, because it may precede a transaction or a duplicate.
     is_folded: bool = False
 
 
@@ -29,12 +29,18 @@ class SessionEntries:
         self._invalidation_count = 0
         # The invalidation count after the last invalidate_other_entries, which also covers missing entries.
         self._last_drop_count = 0
+        # The splits that the imported token shows. They apply to no other session, because a token may be forged.
+        self.imported_split_ids: set[int] = set()
         for shard_id, encoded_sequence in sequences.items():
             sequence = unfold_sequence(encoded_sequence)
             is_folded = sequence != encoded_sequence
-            ancestor_sequences = (sequences.get(ancestor_id, 0) for ancestor_id in list_ancestor_ids(shard_id))
-            is_valid = not is_folded and max(map(unfold_sequence, ancestor_sequences), default=0) <= sequence
-            self._entries[shard_id] = _Entry(sequence, is_valid, is_folded)
+            for ancestor_id in list_ancestor_ids(shard_id):
+                self.imported_split_ids.add(ancestor_id)
+                # An unfolded entry supersedes its folded ancestors, and is at least as high as the others.
+                inherited = sequences.get(ancestor_id, NO_SEQUENCE)
+                if not is_folded and inherited > sequence and fold_sequence(inherited) != inherited:
+                    sequence = inherited
+            self._entries[shard_id] = _Entry(sequence, not is_folded, is_folded)
 
     def begin_call(self) -> int:
         """Returns the value to pass to raise_entry with the call's reply."""
@@ -77,9 +83,11 @@ class SessionEntries:
         entry.is_folded &= not entry.is_valid
         self._entries[shard_id] = entry
 
-    def invalidate_entry(self, shard_id: int) -> None:
+    def fold_entry(self, shard_id: int) -> None:
+        """Makes the next read fresh. The sequence stays, so that the shard can refuse it after a forced recovery."""
+        source = self._find_nearest_entry(shard_id)
         self._entries.pop(shard_id, None)
-        self._entries[shard_id] = _Entry(NO_SEQUENCE, False)
+        self._entries[shard_id] = _Entry(source.sequence if source else NO_SEQUENCE, False, True)
         self._invalidation_count += 1
 
     def invalidate_other_entries(self, kept_shard_id: int) -> None:
@@ -91,8 +99,8 @@ class SessionEntries:
         self._last_drop_count = self._invalidation_count
 
     def invalidate_all_entries(self) -> None:
-        for shard_id in list(self._entries):
-            self.invalidate_entry(shard_id)
+        self._entries = {shard_id: _Entry(NO_SEQUENCE, False) for shard_id in self._entries}
+        self._invalidation_count += 1
 
     def export_sequences(self) -> dict[int, int]:
         return {shard_id: self.get_sequence(shard_id) for shard_id in self._entries}

@@ -1,4 +1,5 @@
 from binascii import crc_hqx
+from collections.abc import Container
 
 from .decoders import decode_bytes, decode_integer, decode_list
 
@@ -49,8 +50,8 @@ class Topology:
     def add_shard(self, shard_id: int) -> None:
         self.split_shard_ids.update(list_ancestor_ids(shard_id))
 
-    def find_shard_id(self, hash_tag: bytes) -> int:
-        """Returns the smallest known shard that contains hash_tag."""
+    def find_shard_id(self, hash_tag: bytes, other_split_ids: Container[int] = ()) -> int:
+        """Returns the smallest known shard that contains hash_tag. Only one session knows other_split_ids."""
         has_pool_name = self._has_pools and hash_tag.startswith(b"@") and b":" in hash_tag
         root_ids = self._root_ids_by_pool.get(hash_tag[1 : hash_tag.index(b":")] if has_pool_name else b"default")
         if root_ids is None:
@@ -61,7 +62,7 @@ class Topology:
         end_slot = (root_index + 1) * _SLOT_COUNT // len(root_ids)
         shard_id = root_ids[root_index]
         node = 1
-        while shard_id in self.split_shard_ids:
+        while shard_id in self.split_shard_ids or shard_id in other_split_ids:
             middle_slot = (first_slot + end_slot + 1) // 2
             if slot < middle_slot:
                 node, end_slot = 2 * node, middle_slot

@@ -73,6 +73,7 @@ class Transaction:
             steps[0].hash_tag,
             is_write=any(step.is_write for step in steps),
             is_fresh=any(step.is_fresh for step in steps),
+            participant_tags=tuple(dict.fromkeys(step.hash_tag for step in steps))[1:],
         )
 
     def _add_guard(self, name: str, *operands: Argument) -> Self:

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.shardgate.protocol.CallSequences;
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespReplyParser;
@@ -14,7 +15,10 @@ import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.DataCommand;
 import java.lang.System.Logger.Level;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -67,6 +71,10 @@ final class Call<T extends @Nullable Object> {
     private final Callback<T> callback;
     private final AtomicInteger inFlightCount;
     private final long sequence;
+
+    /** The {@code sequence} argument with the entries of a transaction's participants, if the session has any. */
+    private final byte @Nullable [] entryList;
+
     private final boolean isFresh;
     private final int invalidationCount;
     private byte[] requestId;
@@ -92,10 +100,41 @@ final class Call<T extends @Nullable Object> {
             // Within the monitor, the shard is no older than that of any entry.
             shardId = identity.findShardId(command.data);
             invalidationCount = entries.beginCall();
-            sequence = entries.getSequence(shardId);
-            isFresh = command.isFresh || (sequence != NO_SEQUENCE && !isWrite() && entries.isInherited(shardId));
+            int entryShardId = findEntryShardId(shardId, command.data);
+            sequence = entries.getSequence(entryShardId);
+            isFresh = command.isFresh || (sequence != NO_SEQUENCE && !isWrite() && entries.isInherited(entryShardId));
+            entryList = formatEntryList(entryShardId);
         }
         requestId = selectRequestId();
+    }
+
+    private int findEntryShardId(int knownShardId, DataCommand data) {
+        return entries.findEntryShardId(identity.getPools(), knownShardId, ClusterIdentity.getFirstStep(data).slot());
+    }
+
+    private byte @Nullable [] formatEntryList(int homeShardId) {
+        DataCommand data = command.data;
+        if (data.steps().size() < 2
+                || (data.slot() != DataCommand.MULTIPLE_SLOTS && !identity.getPools().hasPools())) {
+            return null;
+        }
+        int homeSlot = ClusterIdentity.getFirstStep(data).slot();
+        Set<Integer> shardIds = new LinkedHashSet<>();
+        for (DataCommand step : data.steps()) {
+            int stepShardId = findEntryShardId(identity.findShardId(step), step);
+            if ((stepShardId != homeShardId || step.slot() != homeSlot)
+                    && entries.getSequence(stepShardId) != NO_SEQUENCE) {
+                shardIds.add(stepShardId);
+            }
+        }
+        // The router refuses a transaction with more participants.
+        return shardIds.isEmpty()
+                ? null
+                : shardIds.stream()
+                        .limit(Limits.MAX_TXN_SLOTS - 1)
+                        .map(id -> id + "=" + entries.getSequence(id))
+                        .collect(Collectors.joining(",", sequence + ",", ""))
+                        .getBytes(US_ASCII);
     }
 
     /** The session gets the entry together with the reply, which folds its other entries. */
@@ -120,12 +159,16 @@ final class Call<T extends @Nullable Object> {
     }
 
     /** {@code digits} is scratch space of at least 20 bytes. */
-    void encodeRequest(int callId, RespWriter output, byte[] digits) {
+    void encodeRequest(int callId, boolean supportsEntries, RespWriter output, byte[] digits) {
         byte[][] arguments = command.arguments;
         output.writeArrayHeader(ENVELOPE_ARGUMENT_COUNT + (long) arguments.length)
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
-        writeDecimal(sequence, output, digits);
+        if (supportsEntries && entryList != null) {
+            output.writeBulkString(entryList);
+        } else {
+            writeDecimal(sequence, output, digits);
+        }
         output.writeBulkString(isFresh ? TRUE : FALSE).writeBulkString(requestId);
         writeDecimal(Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())), output, digits);
         for (byte[] argument : arguments) {
@@ -142,7 +185,7 @@ final class Call<T extends @Nullable Object> {
             failCall(ShardgateException.BADREPLY + " " + e, encodedSequence);
             return;
         }
-        // A duplicate write without a sequence needs a missing entry, although a concurrent call may have created one.
+        // A duplicate write without a sequence needs a folded entry, although a concurrent call may have raised it.
         if (!finishCall(encodedSequence, newSequence == NO_SEQUENCE && isWrite())) {
             return;
         }
@@ -286,15 +329,16 @@ final class Call<T extends @Nullable Object> {
     /** A router announces a new pool or child before its first reply from it. */
     private void updateEntry(long encodedSequence, boolean isEntryInvalid) {
         long newSequence = CallSequences.decodeSequence(encodedSequence);
-        int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID
+        int knownShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID
                         || identity.getPools().isSplit(shardId)
                 ? identity.findShardId(command.data)
                 : shardId;
-        if (entryShardId == ClusterIdentity.UNKNOWN_SHARD_ID) {
+        if (knownShardId == ClusterIdentity.UNKNOWN_SHARD_ID) {
             return;
         }
+        int entryShardId = findEntryShardId(knownShardId, command.data);
         if (isEntryInvalid) {
-            entries.invalidateEntry(entryShardId);
+            entries.foldEntry(entryShardId);
         } else if (newSequence != NO_SEQUENCE) {
             entries.raiseEntry(entryShardId, newSequence, invalidationCount);
         }

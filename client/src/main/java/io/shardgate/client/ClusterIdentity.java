@@ -38,13 +38,16 @@ final class ClusterIdentity {
     /** Returns {@link #UNKNOWN_SHARD_ID} unless the command is in one known pool. The router then names its pool or refuses it. */
     int findShardId(DataCommand command) {
         try {
-            // The entry of a transaction is that of its first key.
-            DataCommand first =
-                    command.steps().isEmpty() ? command : command.steps().get(0);
+            DataCommand first = getFirstStep(command);
             return pools.getShardId(pools.getPoolOfCommand(first), first.slot());
         } catch (UnknownPoolException | CommandException e) {
             return UNKNOWN_SHARD_ID;
         }
+    }
+
+    /** The entry of a transaction is that of its first key. */
+    static DataCommand getFirstStep(DataCommand command) {
+        return command.steps().isEmpty() ? command : command.steps().get(0);
     }
 
     /** Reads a router's list of named pools, and adopts the new ones. */

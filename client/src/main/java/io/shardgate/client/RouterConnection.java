@@ -17,6 +17,10 @@ final class RouterConnection extends RespConnection {
     private static final int NAMED_PUSH_ELEMENT_COUNT = 2;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** The options that routers of the current release, of 0.3.0 and of 0.2.0 accept, beside those that all accept. */
+    private static final List<List<String>> OPTIONS_BY_RELEASE =
+            List.of(List.of("TRANSACTIONS", "SPLITS", "ENTRIES"), List.of("TRANSACTIONS", "SPLITS"), List.of());
+
     private final CallDispatcher dispatcher;
     private final long routerTimeoutNanos;
     private final byte[] digits = new byte[20];
@@ -33,7 +37,7 @@ final class RouterConnection extends RespConnection {
     private long fragmentBytes;
     private int pendingCount;
     private boolean isReady;
-    private boolean hasRepeatedHandshake;
+    private int refusedHandshakeCount;
     private boolean isDraining;
     private boolean wasLastCallRefused;
     private boolean hasOwnReply;
@@ -108,7 +112,7 @@ final class RouterConnection extends RespConnection {
         int callId = freeIds[pendingCount++];
         callsById[callId] = call;
         call.lastConnection = this;
-        call.encodeRequest(callId, getOutput(), digits);
+        call.encodeRequest(callId, refusedHandshakeCount == 0, getOutput(), digits);
         return getOutput().getSize();
     }
 
@@ -138,15 +142,10 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand(
-                "MULTIPLEX",
-                "FRAGMENTS",
-                "DEADLINES",
-                "POOLS",
-                "CLIENT",
-                dispatcher.clientName,
-                "TRANSACTIONS",
-                "SPLITS");
+        List<String> arguments =
+                new ArrayList<>(List.of("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName));
+        arguments.addAll(OPTIONS_BY_RELEASE.get(refusedHandshakeCount));
+        sendCommand(arguments.toArray(String[]::new));
     }
 
     @Override
@@ -189,11 +188,13 @@ final class RouterConnection extends RespConnection {
         }
     }
 
-    /** A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while that router runs. */
+    /** A router of an earlier release refuses the later options. */
     private void handleConnectionError(String errorText) {
-        if (!isReady && !hasRepeatedHandshake && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
-            hasRepeatedHandshake = true;
-            sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
+        if (!isReady
+                && refusedHandshakeCount < OPTIONS_BY_RELEASE.size() - 1
+                && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
+            refusedHandshakeCount++;
+            handleOpen();
         } else {
             closeConnection(errorText);
         }

@@ -5,7 +5,10 @@ import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The {@code (shard, sequence)} entries of one session, least recently raised first. Not thread-safe.
@@ -15,7 +18,7 @@ import java.util.Arrays;
  * and an entry that must become missing earlier is <em>invalidated</em>: it counts as missing, keeps rising with every
  * reply, and becomes valid through the reply to a call that began after the invalidation.
  *
- * <p>An entry that may precede a transaction is invalid and <em>folded</em>: calls carry it as a {@link FoldedSequences folded sequence}, so
+ * <p>An entry that may precede a transaction or a duplicate write is invalid and <em>folded</em>: calls carry it as a {@link FoldedSequences folded sequence}, so
  * that its shard can still refuse it after a forced recovery.
  *
  * <p>A child without an entry has that of its nearest ancestor, valid or not. An entry is evicted only together with its ancestors.
@@ -30,6 +33,9 @@ final class SessionEntries {
 
     /** Two elements for each entry: the shard ID with its flag, and the sequence. */
     private long[] elements = EMPTY;
+
+    /** The splits that an imported token shows. Only a router's announcement applies to other sessions, because a token may be forged. */
+    private Set<Integer> importedSplitIds = Set.of();
 
     private int elementCount;
     private int inFlightCount;
@@ -53,6 +59,15 @@ final class SessionEntries {
             elementCount -= excessCount;
             System.arraycopy(elements, excessCount, elements, 0, elementCount);
         }
+    }
+
+    /** Returns the shard under which the session keeps {@code slot}, which is in {@code shardId} according to {@code pools}. */
+    int findEntryShardId(PoolTable pools, int shardId, int slot) {
+        int entryId = shardId;
+        while (!importedSplitIds.isEmpty() && importedSplitIds.contains(entryId)) {
+            entryId = ShardIds.getChildId(entryId, pools.getSlots(entryId).getHalf(0).containsSlot(slot) ? 0 : 1);
+        }
+        return entryId;
     }
 
     long getSequence(int shardId) {
@@ -98,6 +113,13 @@ final class SessionEntries {
     }
 
     /** Makes the next read of the shard fresh, which sees everything that the session has seen so far. */
+    void foldEntry(int shardId) {
+        int index = moveEntryToEnd(shardId);
+        elements[index] |= FOLDED_FLAGS;
+        invalidationCount++;
+    }
+
+    /** Like {@link #foldEntry}, but discards the sequence, which is right only after {@code BADTOKEN}. */
     void invalidateEntry(int shardId) {
         int index = moveEntryToEnd(shardId);
         elements[index] = shardId | INVALID_FLAG;
@@ -122,14 +144,21 @@ final class SessionEntries {
     }
 
     void importToken(SessionToken token) {
-        token.visitEntries((shardId, sequence) -> {
+        Set<Integer> splitIds = new HashSet<>();
+        token.visitEntries((shardId, ownSequence) -> {
+            ShardIds.streamPath(shardId).skip(1).forEach(splitIds::add);
+            long sequence = token.getInheritedSequence(shardId);
             long unfoldedSequence = FoldedSequences.unfoldSequence(sequence);
             if (unfoldedSequence == sequence) {
-                raiseEntry(shardId, sequence, invalidationCount);
+                // The value of a folded ancestor must not be inherited.
+                int index = moveEntryToEnd(shardId);
+                elements[index] = shardId;
+                elements[index + 1] = sequence;
             } else {
                 setFoldedEntry(shardId, unfoldedSequence);
             }
         });
+        importedSplitIds = Set.copyOf(splitIds);
     }
 
     SessionToken exportToken(long clusterId) {

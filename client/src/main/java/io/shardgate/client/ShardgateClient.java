@@ -93,9 +93,7 @@ public final class ShardgateClient implements AutoCloseable {
      */
     public Session resumeSession(String token) {
         SessionEntries entries = new SessionEntries();
-        SessionToken parsedToken = SessionToken.parseToken(token.getBytes(UTF_8), getClusterId());
-        parsedToken.visitEntries((shardId, sequence) -> identity.learnShard(shardId));
-        entries.importToken(parsedToken);
+        entries.importToken(SessionToken.parseToken(token.getBytes(UTF_8), getClusterId()));
         return new Session(this, entries);
     }
 

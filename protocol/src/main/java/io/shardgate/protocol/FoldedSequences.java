@@ -33,6 +33,19 @@ public final class FoldedSequences {
         return isFolded(sequence) ? sequence : SEQUENCE_KIND << KIND_SHIFT | (sequence & VALUE_MASK);
     }
 
+    /**
+     * Joins the entries that two branches of a session have for one shard, of which at most one is missing. Unless both are unfolded, the result is
+     * folded at the lower value, which a shard refuses if it would refuse either.
+     */
+    public static long mergeSequences(long first, long second) {
+        if (first == SessionToken.NO_SEQUENCE || second == SessionToken.NO_SEQUENCE) {
+            return foldSequence(Math.max(first, second));
+        }
+        return isFolded(first) || isFolded(second)
+                ? Math.min(foldSequence(first), foldSequence(second))
+                : Math.max(first, second);
+    }
+
     /** Reverses {@link #foldSequence(long)}, and returns any other entry unchanged. */
     public static long unfoldSequence(long sequence) {
         return getKind(sequence) == SEQUENCE_KIND ? sequence & VALUE_MASK : sequence;

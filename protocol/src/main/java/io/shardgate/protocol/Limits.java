@@ -30,6 +30,9 @@ public final class Limits {
     public static final int MAX_TXN_STEPS = 10_000;
     public static final int MAX_TXN_SLOTS = 16;
 
+    /** A {@code TOKENMERGE} runs on the router's event loop. */
+    public static final int MAX_MERGED_TOKEN_COUNT = 256;
+
     /** The arguments of one slot in a transaction on several. An intent stores them, and every member keeps it in memory. */
     public static final int MAX_TXN_PART_BYTES = 32 << 10;
 

@@ -4,19 +4,20 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 
 /**
  * An immutable list of {@code (shard, sequence)} entries of one cluster, oldest first.
  *
- * <p>A shard without an entry is read with a fresh read, so a missing entry is stronger than any entry, and dropping an
- * entry is always safe.
+ * <p>Invariants: an unfolded entry covers all that the session has seen, in every slot for which it is used. Only eviction removes an
+ * entry, because a missing one, although it makes a read fresh, cannot be refused after a forced recovery.
  *
  * <p>The entry of a split shard stays beside those of its descendants, so that each of them can refuse it after a forced recovery.
  * A slot's sequence is the highest of the entries that contain it. An entry is therefore dropped only together with its ancestors.
  *
- * <p>A {@linkplain FoldedSequences folded} entry is as strong as a missing one. A descendant's unfolded entry supersedes it.
+ * <p>A {@linkplain FoldedSequences folded} entry makes a read fresh. A descendant's unfolded entry supersedes it.
  *
  * <p>The text is unpadded base64url of: format version (1 byte), cluster ID (8), entries (two unsigned varints each),
  * CRC32C of the preceding bytes (4). The token stays in this binary form, so an update is one array copy.
@@ -131,6 +132,19 @@ public final class SessionToken {
         return Math.max(maxSequence, deepestSequence);
     }
 
+    /**
+     * Returns whether a member of {@code shardId} may answer a read without confirming its term: the token has an unfolded entry of that
+     * shard, and none of a descendant, which would show that the caller has missed a split.
+     */
+    public boolean allowsTokenRead(int shardId) {
+        for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
+            if (isDescendant((int) readVarint(offset), shardId)) {
+                return false;
+            }
+        }
+        return FoldedSequences.discardIfFolded(getSequence(shardId)) != NO_SEQUENCE;
+    }
+
     /** Returns this token if it has an entry of {@code shardId}, and otherwise one without that shard's ancestors. */
     public SessionToken dropAncestorsIfMissing(int shardId) {
         if (ShardIds.isRoot(shardId) || getSequence(shardId) != NO_SEQUENCE) {
@@ -189,18 +203,20 @@ public final class SessionToken {
     }
 
     /**
-     * Returns a token that is at least as strong as both: the shards that both have, each at the larger sequence.
+     * Returns a token that is at least as strong as both: each shard of either, {@linkplain FoldedSequences#mergeSequences merged}.
      *
      * @throws InvalidTokenException if {@code other} is from another cluster
      */
     public SessionToken mergeWith(SessionToken other) {
         other.checkClusterId(getClusterId());
         SessionToken merged = createEmpty(getClusterId());
-        for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
-            int shardId = (int) readVarint(offset);
-            long otherSequence = other.getSequence(shardId);
-            if (otherSequence != NO_SEQUENCE) {
-                merged = merged.raiseEntry(shardId, Math.max(otherSequence, readVarint(skipVarint(offset))));
+        for (SessionToken source : List.of(this, other)) {
+            for (int offset = HEADER_LENGTH; offset < source.getEntriesEnd(); offset = source.skipEntry(offset)) {
+                int shardId = (int) source.readVarint(offset);
+                merged = merged.raiseEntry(
+                        shardId,
+                        FoldedSequences.mergeSequences(
+                                getInheritedSequence(shardId), other.getInheritedSequence(shardId)));
             }
         }
         return merged.dropAncestorsOfMissingEntries(this, getEntriesEnd())
@@ -216,7 +232,20 @@ public final class SessionToken {
                 token = token.raiseEntry(shardId, FoldedSequences.foldSequence(readVarint(skipVarint(offset))));
             }
         }
-        return token.raiseEntry(keptShardId, getSequence(keptShardId));
+        return token.raiseEntry(keptShardId, getSequence(keptShardId))
+                .dropAncestorsOfMissingEntries(this, getEntriesEnd());
+    }
+
+    /** Folds the entries of the descendants of {@code shardId} that do not cover its reply with {@code sequence}. */
+    public SessionToken foldOlderDescendants(int shardId, long sequence) {
+        SessionToken token = this;
+        for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
+            int entryId = (int) readVarint(offset);
+            if (isDescendant(entryId, shardId) && getSequence(entryId) < sequence) {
+                token = token.raiseEntry(entryId, FoldedSequences.foldSequence(getInheritedSequence(entryId)));
+            }
+        }
+        return token;
     }
 
     /** Returns whether {@link #foldOtherEntries} would strengthen this token. */
@@ -229,7 +258,7 @@ public final class SessionToken {
         return false;
     }
 
-    /** Adds a folded entry for a participant of the session's transaction, unless an older entry covers that shard. */
+    /** Adds a folded entry for a participant of a transaction or for a duplicate write, unless an older entry covers that shard. */
     public SessionToken addParticipant(int shardId, long sequence) {
         return getInheritedSequence(shardId) == NO_SEQUENCE
                 ? raiseEntry(shardId, FoldedSequences.foldSequence(sequence))
@@ -254,6 +283,10 @@ public final class SessionToken {
     @Override
     public int hashCode() {
         return Arrays.hashCode(bytes);
+    }
+
+    private static boolean isDescendant(int entryId, int shardId) {
+        return entryId != shardId && ShardIds.containsShard(shardId, entryId);
     }
 
     /** Considers the entries of {@code source} before {@code endOffset}. */

@@ -3,6 +3,7 @@ package io.shardgate.protocol.command;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.SlotRange;
 import io.shardgate.protocol.Slots;
@@ -153,6 +154,12 @@ public final class PoolTable {
             leafId = ShardIds.getChildId(leafId, childIndex);
         }
         return leafId;
+    }
+
+    /** Returns the entry of {@code token} for {@code slot} of {@code shardId}. It does not depend on the known splits. */
+    public long findTokenSequence(SessionToken token, int shardId, int slot) {
+        return token.findMaxSequence(entryId -> entryId == shardId
+                || (ShardIds.haveCommonSlots(entryId, shardId) && getSlots(entryId).containsSlot(slot)));
     }
 
     public int getShardId(Pool pool, int slot) {

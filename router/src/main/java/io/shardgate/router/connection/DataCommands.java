@@ -85,7 +85,10 @@ final class DataCommands {
 
     /** Returns the reply of {@code TOKENMERGE}. */
     byte[] mergeTokens(byte[][] arguments) {
-
+        if (arguments.length - 1 > Limits.MAX_MERGED_TOKEN_COUNT) {
+            throw new CommandException("TOOLARGE TOKENMERGE has " + (arguments.length - 1) + " tokens, and the limit is "
+                    + Limits.MAX_MERGED_TOKEN_COUNT + "; merge them in several steps");
+        }
         SessionToken merged = SessionToken.parseToken(arguments[1], router.getClusterId());
         for (int i = 2; i < arguments.length; i++) {
             merged = merged.mergeWith(SessionToken.parseToken(arguments[i], router.getClusterId()));
@@ -115,13 +118,14 @@ final class DataCommands {
                 session != null
                         && (session.isFresh()
                                 || slots.length == 0
-                                || (!pending.isWrite && hasOnlyRelatedEntries(session.token(), part))),
+                                || (!pending.isWrite && !session.token().allowsTokenRead(part.shardId()))),
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
                 collector.origin,
                 client.getClientHash(),
-                pending.deadlineNanos);
+                pending.deadlineNanos,
+                session == null ? null : session.token());
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH
@@ -140,12 +144,6 @@ final class DataCommands {
                 collector.addResult(partIndex, result);
             }
         });
-    }
-
-    /** A session's first read of a child is fresh. The entry of an ancestor is still sent, so that a lost one is refused. */
-    private boolean hasOnlyRelatedEntries(SessionToken token, ShardCommand part) {
-        return token.getSequence(part.shardId()) == NO_SEQUENCE
-                && part.findTokenSequence(token, router.getPools()) != NO_SEQUENCE;
     }
 
     private long computeFloor(int shardId, int[] slots) {

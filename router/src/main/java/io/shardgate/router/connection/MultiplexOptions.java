@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param supportsPools whether the client computes shards from the list of pools
  * @param supportsTransactions whether the client decodes {@link io.shardgate.protocol.CallSequences}
  * @param supportsSplits whether the client keeps an entry for each child that the router announces
+ * @param supportsEntries whether a {@code CALL} may carry the entries of a transaction's participants
  * @param clientName names the client process, whose connections then share one part of each queue
  */
 record MultiplexOptions(
@@ -19,6 +20,7 @@ record MultiplexOptions(
         boolean supportsPools,
         boolean supportsTransactions,
         boolean supportsSplits,
+        boolean supportsEntries,
         byte @Nullable [] clientName) {
     static MultiplexOptions parseOptions(byte[][] arguments) {
         boolean isFragmenting = false;
@@ -26,6 +28,7 @@ record MultiplexOptions(
         boolean supportsPools = false;
         boolean supportsTransactions = false;
         boolean supportsSplits = false;
+        boolean supportsEntries = false;
         byte[] clientName = null;
         for (int index = 1; index < arguments.length; index++) {
             if (Arguments.isKeyword(arguments[index], "FRAGMENTS")) {
@@ -38,14 +41,16 @@ record MultiplexOptions(
                 supportsTransactions = true;
             } else if (Arguments.isKeyword(arguments[index], "SPLITS")) {
                 supportsSplits = true;
+            } else if (Arguments.isKeyword(arguments[index], "ENTRIES")) {
+                supportsEntries = true;
             } else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
                 clientName = ClientState.parseName(arguments[++index]);
             } else {
                 throw new CommandException(
-                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [TRANSACTIONS] [SPLITS] [CLIENT <name>]");
+                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [TRANSACTIONS] [SPLITS] [ENTRIES] [CLIENT <name>]");
             }
         }
         return new MultiplexOptions(
-                isFragmenting, hasDeadlines, supportsPools, supportsTransactions, supportsSplits, clientName);
+                isFragmenting, hasDeadlines, supportsPools, supportsTransactions, supportsSplits, supportsEntries, clientName);
     }
 }

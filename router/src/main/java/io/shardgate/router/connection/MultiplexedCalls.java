@@ -23,6 +23,7 @@ import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.Priority;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -79,6 +80,7 @@ final class MultiplexedCalls {
     private boolean supportsPools;
     private boolean supportsTransactions;
     private boolean supportsSplits;
+    private boolean supportsEntries;
 
     /** When a call last began to arrive, was complete, or had its progress reported. */
     private long uploadStartNanos;
@@ -108,6 +110,7 @@ final class MultiplexedCalls {
         supportsPools |= options.supportsPools();
         supportsTransactions |= options.supportsTransactions();
         supportsSplits |= options.supportsSplits();
+        supportsEntries |= options.supportsEntries();
         uploadStartNanos = router.getEnvironment().getNanoTime();
     }
 
@@ -267,7 +270,8 @@ final class MultiplexedCalls {
         if (arguments.length <= getCommandIndex()) {
             throw new CommandException(Arguments.formatArityError("call"));
         }
-        long sequence = Arguments.parseInteger(arguments[2]);
+        CallEntries entries = CallEntries.parseEntries(arguments[2], supportsEntries, router.getClusterId());
+        long sequence = entries.sequence();
         long freshFlag = Arguments.parseInteger(arguments[3]);
         if (sequence < NO_SEQUENCE || freshFlag < 0 || freshFlag > 1) {
             throw new CommandException(
@@ -292,7 +296,7 @@ final class MultiplexedCalls {
                 part.command(),
                 sequence,
                 NO_SEQUENCE,
-                freshFlag == 1 || (isFolding(part.shardId()) && !command.isWrite()),
+                freshFlag == 1 || (!command.isWrite() && !allowsTokenRead(part)),
                 requestId,
                 deadlineNanos,
                 false,
@@ -305,7 +309,18 @@ final class MultiplexedCalls {
                         credit,
                         client.getInfo()),
                 client.getClientHash(),
-                clientDeadlineNanos);
+                clientDeadlineNanos,
+                entries.participantEntries());
+    }
+
+    /** A call's entry covers only the slot of its first key, and only if the client folds it after a transaction and follows splits. */
+    private boolean allowsTokenRead(ShardCommand part) {
+        return part.command().hasSingleSlot() && replacesFoldedEntry(part.shardId());
+    }
+
+    /** Any other client keeps the higher of its entry and the new one. */
+    private boolean replacesFoldedEntry(int shardId) {
+        return supportsTransactions && !isFolding(shardId);
     }
 
     /** Returns whether the client keeps the entry of {@code shardId} under the ID of its root. */
@@ -314,10 +329,12 @@ final class MultiplexedCalls {
     }
 
     private long computeEntry(CallResult result, long tokenSequence) {
-        // Any other client keeps the higher of its entry and the new one.
-        boolean replacesFoldedEntry = supportsTransactions && !isFolding(result.shardId());
-        long entry = result.computeTokenEntry(
-                replacesFoldedEntry ? FoldedSequences.discardIfFolded(tokenSequence) : tokenSequence);
+        if (replacesFoldedEntry(result.shardId())) {
+            return result.computeTokenEntry(FoldedSequences.discardIfFolded(tokenSequence));
+        }
+        long entry = result.isDuplicateResult() && tokenSequence == NO_SEQUENCE
+                ? FoldedSequences.foldSequence(result.sequence())
+                : result.computeTokenEntry(tokenSequence);
         return entry != NO_SEQUENCE && isFolding(result.shardId())
                 ? FoldedSequences.foldSequence(
                         tokenSequence, router.getEnvironment().getWallClockMillis())
@@ -404,6 +421,10 @@ final class MultiplexedCalls {
         private final long callId;
         private final long tokenSequence;
         private final long requestBytes;
+
+        /** The client records the reply under the shard of the first key, although a split may have separated the others meanwhile. */
+        private final boolean readsSeveralSlots;
+
         private final @Nullable DataCommand scanCommand;
 
         PendingCall(Arrival arrival, ShardRequest request) {
@@ -411,6 +432,7 @@ final class MultiplexedCalls {
             this.callId = arrival.callId();
             this.requestBytes = arrival.requestBytes();
             tokenSequence = request.tokenSequence();
+            readsSeveralSlots = !request.command().hasSingleSlot();
             scanCommand = CallCursors.hasScan(request.command()) ? request.command() : null;
         }
 
@@ -422,13 +444,31 @@ final class MultiplexedCalls {
             } else if (!isClosed) {
                 byte[] reply =
                         scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
-                boolean dropsEntries = supportsTransactions && result.dropsOtherEntries(tokenSequence);
-                announceParticipants(callId, result.participants());
-                announceShard(result.shardId());
-                writeReply(
-                        callId, CallSequences.encodeSequence(computeEntry(result, tokenSequence), dropsEntries), reply);
+                writeResult(result, reply);
             }
             progressListener.run();
+        }
+
+        private void writeResult(CallResult result, byte[] reply) {
+            long entry = computeEntry(result, tokenSequence);
+            boolean dropsEntries =
+                    result.dropsOtherEntries(tokenSequence) || (readsSeveralSlots && result.sequence() != NO_SEQUENCE);
+            List<CallResult.Participant> participants = result.participants();
+            if (entry == NO_SEQUENCE && (result.isDuplicateResult() || isErrorOnFoldedEntry(result))) {
+                // A client may discard its entry after a reply without a sequence. As a participant, the shard gets a folded one.
+                participants = new ArrayList<>(participants);
+                participants.add(new CallResult.Participant(
+                        result.shardId(),
+                        tokenSequence == NO_SEQUENCE ? result.sequence() : FoldedSequences.unfoldSequence(tokenSequence)));
+                dropsEntries = true;
+            }
+            announceParticipants(callId, participants);
+            announceShard(result.shardId());
+            writeReply(callId, CallSequences.encodeSequence(entry, supportsTransactions && dropsEntries), reply);
+        }
+
+        private boolean isErrorOnFoldedEntry(CallResult result) {
+            return result.sequence() != NO_SEQUENCE && result.isError() && FoldedSequences.isFolded(tokenSequence);
         }
     }
 }

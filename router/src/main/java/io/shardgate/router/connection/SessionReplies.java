@@ -27,13 +27,17 @@ final class SessionReplies {
         for (CallResult result : results) {
             if (result.sequence() != NO_SEQUENCE) {
                 newToken = newToken.raiseEntry(
-                        result.shardId(), result.computeTokenEntry(getUnfoldedEntry(token, result)));
+                                result.shardId(), result.computeTokenEntry(getUnfoldedEntry(token, result)))
+                        .foldOlderDescendants(result.shardId(), result.sequence());
             }
         }
         for (CallResult result : results) {
             if (result.sequence() != NO_SEQUENCE
                     && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
                 newToken = newToken.foldOtherEntries(result.shardId());
+            }
+            if (result.isDuplicateResult()) {
+                newToken = newToken.addParticipant(result.shardId(), result.sequence());
             }
             for (CallResult.Participant participant : result.participants()) {
                 newToken = newToken.addParticipant(participant.shardId(), participant.sequence());

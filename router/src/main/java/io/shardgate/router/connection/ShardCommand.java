@@ -108,8 +108,8 @@ record ShardCommand(int shardId, DataCommand command) {
         DataCommand home = command.hasSingleSlot() || command.steps().isEmpty()
                 ? command
                 : command.steps().getFirst();
-        return token.findMaxSequence(entryId -> entryId == shardId
-                || (ShardIds.haveCommonSlots(entryId, shardId)
-                        && (!home.hasSingleSlot() || pools.getSlots(entryId).containsSlot(home.slot()))));
+        return home.hasSingleSlot()
+                ? pools.findTokenSequence(token, shardId, home.slot())
+                : token.findMaxSequence(entryId -> ShardIds.haveCommonSlots(entryId, shardId));
     }
 }

@@ -86,10 +86,15 @@ public record CallResult(
         return reply[0] == '-';
     }
 
+    /** Returns whether the reply is the result of an earlier write, which needs at least a folded entry. */
+    public boolean isDuplicateResult() {
+        return status == Status.DUPLICATE && !isError();
+    }
+
     /**
      * Returns the session's new entry for the shard, or {@code NO_SEQUENCE} if the entry must not change. A node's error
      * raises it too, because an error such as {@code WRONGTYPE} reveals the state of a key. A duplicate or an error
-     * leaves a missing entry missing: its sequence may precede writes that were acknowledged before the request.
+     * creates no unfolded entry: its sequence may precede writes that were acknowledged before the request.
      */
     public long computeTokenEntry(long tokenSequence) {
         if (sequence == NO_SEQUENCE || (tokenSequence == NO_SEQUENCE && (status == Status.DUPLICATE || isError()))) {

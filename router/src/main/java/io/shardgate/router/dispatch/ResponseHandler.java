@@ -5,6 +5,7 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
@@ -92,7 +93,11 @@ public final class ResponseHandler {
             prober.recordWriteLatency(node, request.isLarge() ? 0 : nowNanos - sendNanos, nowNanos);
         }
         // The original of a client's ID may predate this request, even if this router has retried it too.
-        Status status = reply.isDuplicate() && !request.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
+        // A cancellation that finds a record commits nothing, so its reply does not prove the node's term.
+        Status status = (reply.isDuplicate() && !request.hasOwnRequestId)
+                        || request.shardRequest.command().type() == CommandType.CANCELREQUEST
+                ? Status.DUPLICATE
+                : Status.EXECUTED;
         request.stopWaiting();
         deferredRequests.pendingWrites.releaseWrites(node, nowNanos);
         if (request.reservation.reserveReply(reply.reply().length)) {

@@ -2,6 +2,8 @@ package io.shardgate.router.dispatch;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientHash equal for all connections of one client, on every router
  * @param clientDeadlineNanos the time after which the client no longer waits, at most {@code deadlineNanos}. The request is
  *     not started later, but no promise depends on that
+ * @param participantEntries the session's entries for the other slots of a transaction, or null if the client has sent none
  */
 public record ShardRequest(
         int shardId,
@@ -29,7 +32,28 @@ public record ShardRequest(
         boolean isPipelined,
         @Nullable RequestOrigin origin,
         int clientHash,
-        long clientDeadlineNanos) {
+        long clientDeadlineNanos,
+        @Nullable SessionToken participantEntries) {
+    public ShardRequest {
+        // The session's entry does not cover a write whose reply was lost.
+        isFresh |= command.type() == CommandType.GETREPLY;
+    }
+
+    public ShardRequest(
+            int shardId,
+            DataCommand command,
+            long tokenSequence,
+            long floorSequence,
+            boolean isFresh,
+            byte @Nullable [] requestId,
+            long deadlineNanos,
+            boolean isPipelined,
+            @Nullable RequestOrigin origin,
+            int clientHash,
+            long clientDeadlineNanos) {
+        this(shardId, command, tokenSequence, floorSequence, isFresh, requestId, deadlineNanos, isPipelined, origin, clientHash, clientDeadlineNanos, null);
+    }
+
     /** Returns a fresh read or a write of the router itself. */
     public static ShardRequest createInternal(
             int shardId, DataCommand command, long tokenSequence, byte @Nullable [] requestId, long deadlineNanos) {

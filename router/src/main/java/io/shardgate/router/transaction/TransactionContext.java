@@ -4,10 +4,13 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
@@ -50,12 +53,7 @@ record TransactionContext(
         ShardRequest request = new ShardRequest(
                 shardId,
                 command,
-                routes.getPools().computeClusterSlot(key)
-                                == routes.getPools()
-                                        .computeClusterSlot(requireNonNull(
-                                                transaction.command().findFirstKey()))
-                        ? transaction.tokenSequence()
-                        : NO_SEQUENCE,
+                findTokenSequence(transaction, key),
                 NO_SEQUENCE,
                 !command.isWrite(),
                 isDecide ? transaction.requestId() : null,
@@ -71,5 +69,16 @@ record TransactionContext(
             }
             callback.accept(result);
         });
+    }
+
+    /** Each part carries the session's entry for its slot, so that its shard can refuse it after a forced recovery. */
+    private long findTokenSequence(ShardRequest transaction, byte[] key) {
+        PoolTable pools = routes.getPools();
+        byte[] homeKey = requireNonNull(transaction.command().findFirstKey());
+        if (pools.computeClusterSlot(key) == pools.computeClusterSlot(homeKey)) {
+            return transaction.tokenSequence();
+        }
+        SessionToken entries = transaction.participantEntries();
+        return entries == null ? NO_SEQUENCE : pools.findTokenSequence(entries, computeShardId(key), Slots.computeSlot(key));
     }
 }

@@ -4,10 +4,13 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitCommands.Attempt;
 import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.CommitDecision.Participant;
+import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.CallResult.Status;
 import java.util.ArrayList;
@@ -97,11 +100,23 @@ final class WriteTransaction {
         }
         if (CommitCommands.isRetryError(reply)) {
             attempts.scheduleRetry(reply, this::startAttempt);
+        } else if (result.status() == Status.DUPLICATE) {
+            completeDuplicate(attemptId, votes, result.withReply(reply));
         } else {
-            // A stored reply has the home's sequence of an earlier attempt, and these votes may follow later
-            // transactions.
-            List<CallResult> ownVotes = result.status() == Status.DUPLICATE ? List.of() : votes;
-            callback.accept(result.withReply(reply).asTransactionResult(ownVotes));
+            callback.accept(result.withReply(reply).asTransactionResult(votes));
         }
+    }
+
+    /**
+     * A stored reply has the home's sequence of an earlier attempt, and {@code votes} may follow later transactions. The session may record
+     * them only beside a newer sequence of the home, which this gets from a fresh read that waits for no lock.
+     */
+    private void completeDuplicate(byte[] attemptId, List<CallResult> votes, CallResult stored) {
+        DataCommand read = CommandTable.parseCommand(
+                new byte[][] {CommandType.GETREPLY.name().getBytes(US_ASCII), plan.getKey(0), attemptId});
+        attempts.context.submitPart(attempts.request, read, current -> callback.accept(
+                current.isError()
+                        ? stored.asTransactionResult(List.of())
+                        : current.withReply(stored.reply()).asTransactionResult(votes)));
     }
 }
