@@ -4,10 +4,10 @@ import type { TestContext } from "node:test";
 import { decodeArray } from "../src/decoders.js";
 import { createParser, type Reply } from "../src/resp.js";
 
-const CLUSTER_ID_WITH_POOLS = 0x7000n << 48n;
+export const CLUSTER_ID_WITH_POOLS = 0x7000n << 48n;
 
 /** Answers the handshake, and passes each CALL to the test. */
-export async function startFakeRouter(context: TestContext, credentials = "game secret") {
+export async function startFakeRouter(context: TestContext, credentials = "game secret", refusedOption = "none") {
   const events = new EventEmitter();
   const calls = on(events, "call");
   let lastSocket: net.Socket | undefined;
@@ -17,6 +17,7 @@ export async function startFakeRouter(context: TestContext, credentials = "game 
       const [name, ...operands] = decodeArray(request).map(String);
       if (name === "CALL") events.emit("call", ...operands);
       else if (name === "AUTH") socket.write(operands.join(" ") === credentials ? "+OK\r\n" : "-WRONGPASS refused\r\n");
+      else if (operands.includes(refusedOption)) socket.write("-ERR syntax error; expected MULTIPLEX\r\n");
       else socket.write(`*3\r\n:${CLUSTER_ID_WITH_POOLS}\r\n:2\r\n*0\r\n`);
     };
     socket.on("data", createParser(handleRequest, handleRequest)).on("error", () => socket.destroy());

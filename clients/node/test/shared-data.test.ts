@@ -2,25 +2,36 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
-import { connectToCluster, createCommand, decoders } from "../src/index.js";
-import { encodeToken, parseToken } from "../src/token.js";
+import { type Command, connectToCluster, createCommand, decoders, Transaction } from "../src/index.js";
+import { encodeToken, foldSequence, parseToken } from "../src/token.js";
 import { getHashTag, Topology } from "../src/topology.js";
-import { startFakeRouter } from "./fake-router.js";
+import { CLUSTER_ID_WITH_POOLS, startFakeRouter } from "./fake-router.js";
 
 function readTestData(fileName: string): string {
   return readFileSync(new URL(`../../../testdata/${fileName}`, import.meta.url), "utf8");
 }
 
+function buildCommand([name = "", ...operands]: string[]): Command<unknown> {
+  if (name !== "TXN") return createCommand(decoders.decodeText, name, ...operands);
+  const transaction = new Transaction();
+  while (operands.length > 0) transaction.addCommand(buildCommand(operands.splice(0, 2)));
+  return transaction.buildCommand();
+}
+
+function parseEntries(text: string): Map<number, bigint> {
+  return new Map([...text.matchAll(/(\d+)=(\d+)/g)].map(([, id, sequence = ""]) => [Number(id), BigInt(sequence)]));
+}
+
 async function runScenario(context: TestContext, lines: string[]): Promise<void> {
-  const router = await startFakeRouter(context);
+  const router = await startFakeRouter(context, undefined, /^refuse (.*)/.exec(lines[0] ?? "")?.[1]);
   const client = await connectToCluster({
     routers: [router.address],
     callTimeoutMillis: 120_000,
     routerTimeoutMillis: 120_000,
   });
   context.after(() => client.close());
-  const session = client.createSession();
-  const outcomes = new Map<string, Promise<string>>();
+  let session = client.createSession();
+  const outcomes = new Map<string, Promise<unknown>>();
   const attempts = new Map<string, { callId?: string; requestId?: string }>();
   for (const line of lines) {
     const [action, name = "", ...operands] = line.replaceAll("|", "\r\n").split(" ");
@@ -28,7 +39,7 @@ async function runScenario(context: TestContext, lines: string[]): Promise<void>
     const attempt = attempts.get(name);
     const envelope = `:${attempt?.callId}\r\n:${first}\r\n`;
     if (action === "start") {
-      const command = createCommand(decoders.decodeText, second, ...operands.slice(2));
+      const command = buildCommand(operands.slice(1));
       const result = session.executeCommand(first === "-" ? command : command.withRequestId(first));
       outcomes.set(
         name,
@@ -46,12 +57,17 @@ async function runScenario(context: TestContext, lines: string[]): Promise<void>
     else if (action === "fragment") router.sendText(`>4\r\n${envelope}:${second}\r\n$${third.length}\r\n${third}\r\n`);
     else if (action === "push") router.sendText(name);
     else if (action === "disconnect") router.disconnectClient();
-    else assert.equal(await outcomes.get(name), operands.join(" "), line);
+    else if (action === "resume") session = client.resumeSession(encodeToken(CLUSTER_ID_WITH_POOLS, parseEntries(line)));
+    else if (action === "entries") {
+      assert.deepEqual(parseToken(CLUSTER_ID_WITH_POOLS, session.exportToken()), parseEntries(line), line);
+    } else if (action === "expect") assert.equal(await outcomes.get(name), operands.join(" "), line);
+    else assert.match(line, /^(node|token|refuse) /);
   }
 }
 
 for (const scenario of readTestData("call-scenarios.txt").split("\nscenario ").slice(1)) {
-  const [title, ...lines] = scenario.trim().split("\n");
+  const text = scenario.replace(/\bf(\d+)/g, (_, value) => String(foldSequence(BigInt(value))));
+  const [title, ...lines] = text.trim().split("\n");
   test(title, { timeout: 120_000 }, (context) => runScenario(context, lines));
 }
 
@@ -74,9 +90,8 @@ test("keys have the same shards as in the router", () => {
 test("tokens have the same text as in the router", () => {
   const clusterId = BigInt(vectors.clusterId);
   for (const { entries, text } of vectors.tokens) {
-    const pairs = [...entries.matchAll(/(\d+)=(\d+)/g)];
     assert.equal(
-      encodeToken(clusterId, new Map(pairs.map(([, id, sequence = ""]) => [Number(id), BigInt(sequence)]))),
+      encodeToken(clusterId, parseEntries(entries)),
       text,
     );
     assert.equal(encodeToken(clusterId, parseToken(clusterId, text)), text);

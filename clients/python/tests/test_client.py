@@ -1,4 +1,5 @@
 import asyncio
+import enum
 from unittest import mock
 
 from shardgate import Client, ClientSettings, NotAppliedError, OutcomeUnknownError, Transaction, commands
@@ -69,6 +70,16 @@ class ClientTest(FakeRouterTestCase):
         entries.end_call()
         self.assertEqual(entries.get_sequence(16384), NO_SEQUENCE)
         self.assertEqual(parse_token(1, encode_token(1, {0: 5, 16384: NO_SEQUENCE})), {})
+
+    def test_an_enum_member_is_sent_as_its_value(self) -> None:
+        class Rank(int, enum.Enum):
+            GOLD = 3
+
+        class Boost(float, enum.Enum):
+            DOUBLE = 2.5
+
+        command = commands.set_fields("a", {"rank": Rank.GOLD, "boost": Boost.DOUBLE})
+        self.assertEqual(command.arguments[2:], (b"rank", b"3", b"boost", b"2.5"))
 
     def test_bad_input_gets_an_error_that_names_the_cause(self) -> None:
         self.assertRaisesRegex(ValueError, "non-empty list", ClientSettings, "host:1")

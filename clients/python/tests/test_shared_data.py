@@ -5,18 +5,31 @@ import json
 import re
 from pathlib import Path
 
-from shardgate import AsyncSession, ShardgateError, create_command, decoders
-from shardgate._token import encode_token, parse_token
+from shardgate import AsyncSession, Command, ShardgateError, Transaction, create_command, decoders
+from shardgate._token import encode_token, fold_sequence, parse_token
 from shardgate._topology import Topology, get_hash_tag
 
-from .fake_router import FakeRouterTestCase
+from .fake_router import CLUSTER_ID_WITH_POOLS, FakeRouterTestCase
 
 DATA_DIRECTORY = Path(__file__).parents[2] / "testdata"
 VECTORS = json.loads((DATA_DIRECTORY / "vectors.json").read_bytes())
 
 
-async def execute_call(session: AsyncSession, request_id: str, *arguments: str) -> str:
-    command = create_command(decoders.decode_text, *arguments)
+def build_command(name: str, *operands: str) -> Command[object]:
+    if name != "TXN":
+        return create_command(decoders.decode_text, name, *operands)
+    transaction = Transaction()
+    for step in zip(operands[::2], operands[1::2], strict=True):
+        transaction.add_command(build_command(*step))
+    return transaction.build_command()
+
+
+def parse_entries(words: list[str]) -> dict[int, int]:
+    return {int(shard_id): int(sequence) for shard_id, sequence in (word.split("=") for word in words)}
+
+
+async def execute_call(session: AsyncSession, request_id: str, *arguments: str) -> object:
+    command = build_command(*arguments)
     try:
         return await session.execute_command(command if request_id == "-" else command.with_request_id(request_id))
     except ShardgateError as error:
@@ -26,14 +39,18 @@ async def execute_call(session: AsyncSession, request_id: str, *arguments: str) 
 class SharedDataTest(FakeRouterTestCase):
     async def test_calls_follow_the_scenarios(self) -> None:
         for scenario in (DATA_DIRECTORY / "call-scenarios.txt").read_text().split("\nscenario ")[1:]:
-            title, *lines = scenario.strip().splitlines()
+            text = re.sub(r"\bf(\d+)", lambda match: str(fold_sequence(int(match[1]))), scenario)
+            title, *lines = text.strip().splitlines()
             with self.subTest(title):
                 await self.run_scenario(lines)
 
     async def run_scenario(self, lines: list[str]) -> None:
         router = await self.start_router()
-        session = (await self.connect_client(router)).create_session()
-        outcomes: dict[str, asyncio.Task[str]] = {}
+        if lines[0].startswith("refuse "):
+            router.refused_option = lines.pop(0).split(" ")[1]
+        client = await self.connect_client(router)
+        session = client.create_session()
+        outcomes: dict[str, asyncio.Task[object]] = {}
         call_ids: dict[str, str] = {}
         request_ids: dict[str, str] = {}
         for line in lines:
@@ -59,6 +76,13 @@ class SharedDataTest(FakeRouterTestCase):
                     router.writer.close()
                 case ["expect", name, *words]:
                     self.assertEqual(await outcomes[name], " ".join(words), line)
+                case ["resume", *words]:
+                    session = client.resume_session(encode_token(CLUSTER_ID_WITH_POOLS, parse_entries(words)))
+                case ["entries", *words]:
+                    entries = parse_token(CLUSTER_ID_WITH_POOLS, session.export_token())
+                    self.assertEqual(entries, parse_entries(words), line)
+                case ["node" | "token", *_]:
+                    pass
                 case _:
                     self.fail(f"invalid {line=}")
 

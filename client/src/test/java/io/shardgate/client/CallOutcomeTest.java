@@ -3,6 +3,7 @@ package io.shardgate.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.client.FakeRouter.ReceivedCall;
+import io.shardgate.protocol.FoldedSequences;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,7 @@ class CallOutcomeTest extends FakeRouterFixture {
         assertThat(answerCall(session, READ, 9).getSequence()).isEqualTo(9);
 
         assertThat(failCall(session, READ, reply)).isInstanceOf(NotAppliedException.class);
-        assertThat(answerCall(session, READ, 12).getSequence()).isEqualTo(-1);
+        assertThat(answerCall(session, READ, 12).getSequence()).isEqualTo(FoldedSequences.foldSequence(9));
     }
 
     @ParameterizedTest

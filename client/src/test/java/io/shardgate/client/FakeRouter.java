@@ -19,7 +19,9 @@ final class FakeRouter implements AutoCloseable {
     static final int SHARD_COUNT = 256;
 
     volatile long clusterId = 77;
+    volatile int shardCount = SHARD_COUNT;
     volatile String password;
+    volatile String refusedOption = "none";
 
     private final ServerSocket serverSocket;
     private final Thread acceptor;
@@ -116,8 +118,10 @@ final class FakeRouter implements AutoCloseable {
                         sendText(socket, isAuthenticated ? "+OK\r\n" : "-WRONGPASS invalid password\r\n");
                     } else if (!isAuthenticated) {
                         sendText(socket, "-NOAUTH Authentication required.\r\n");
+                    } else if (arguments.get(0).equals("MULTIPLEX") && arguments.contains(refusedOption)) {
+                        sendText(socket, "-ERR syntax error; expected MULTIPLEX\r\n");
                     } else if (arguments.get(0).equals("MULTIPLEX")) {
-                        sendText(socket, "*3\r\n:" + clusterId + "\r\n:" + SHARD_COUNT + "\r\n*0\r\n");
+                        sendText(socket, "*3\r\n:" + clusterId + "\r\n:" + shardCount + "\r\n*0\r\n");
                     } else {
                         handler.accept(new ReceivedCall(this, socket, arguments));
                     }
@@ -128,7 +132,7 @@ final class FakeRouter implements AutoCloseable {
         }
     }
 
-    private static void sendText(Socket socket, String text) {
+    static void sendText(Socket socket, String text) {
         try {
             synchronized (socket) {
                 socket.getOutputStream().write(text.getBytes(UTF_8));

@@ -1,5 +1,6 @@
 package io.shardgate.protocol;
 
+import static io.shardgate.protocol.FoldedSequences.foldSequence;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -59,12 +60,20 @@ class SessionTokenTest {
     }
 
     @Test
-    void mergeKeepsCommonShardsAtTheLargerSequence() {
+    void mergeKeepsCommonShardsAtTheLargerSequenceAndFoldsTheOthers() {
         SessionToken first = EMPTY_TOKEN.raiseEntry(1, 5).raiseEntry(2, 9).raiseEntry(3, 1);
         SessionToken second = EMPTY_TOKEN.raiseEntry(2, 4).raiseEntry(1, 6).raiseEntry(4, 1);
-        assertThat(readEntries(first.mergeWith(second))).isEqualTo(Map.of(1, 6L, 2, 9L));
-        assertThat(first.mergeWith(SessionToken.parseToken("NEW".getBytes(US_ASCII), CLUSTER_ID)))
-                .isEqualTo(EMPTY_TOKEN);
+        assertThat(readEntries(first.mergeWith(second)))
+                .isEqualTo(Map.of(1, 6L, 2, 9L, 3, foldSequence(1), 4, foldSequence(1)));
+        assertThat(readEntries(first.mergeWith(SessionToken.parseToken("NEW".getBytes(US_ASCII), CLUSTER_ID))))
+                .isEqualTo(Map.of(1, foldSequence(5), 2, foldSequence(9), 3, foldSequence(1)));
+    }
+
+    @Test
+    void mergeWithAFoldedEntryKeepsTheLowerSequence() {
+        SessionToken first = EMPTY_TOKEN.raiseEntry(1, 5).raiseEntry(2, foldSequence(5));
+        SessionToken second = EMPTY_TOKEN.raiseEntry(1, foldSequence(9)).raiseEntry(2, foldSequence(9));
+        assertThat(readEntries(first.mergeWith(second))).isEqualTo(Map.of(1, foldSequence(5), 2, foldSequence(5)));
     }
 
     @Test

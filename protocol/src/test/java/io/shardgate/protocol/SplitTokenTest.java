@@ -1,9 +1,12 @@
 package io.shardgate.protocol;
 
+import static io.shardgate.protocol.FoldedSequences.discardIfFolded;
+import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.command.PoolTable;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,13 +16,36 @@ class SplitTokenTest {
     private static final SessionToken EMPTY = SessionToken.createEmpty(1);
 
     @Test
-    void mergeDropsTheParentTogetherWithAChildThatOnlyOneTokenHas() {
-        SessionToken parentToken = EMPTY.raiseEntry(1, 3).raiseEntry(0, 5);
-        SessionToken childToken = parentToken.raiseEntry(CHILD_ID, 9);
+    void mergeOfRandomTokensCoversBothInEveryShard() {
+        SplittableRandom random = new SplittableRandom(1);
+        int[] shardIds = {0, 1, CHILD_ID, ShardIds.getChildId(0, 1), ShardIds.getChildId(CHILD_ID, 1)};
+        for (int iteration = 0; iteration < 20_000; iteration++) {
+            SessionToken first = createRandomToken(random, shardIds);
+            SessionToken second = createRandomToken(random, shardIds);
+            SessionToken merged = first.mergeWith(second);
+            for (int shardId : shardIds) {
+                long firstEntry = first.getInheritedSequence(shardId);
+                long secondEntry = second.getInheritedSequence(shardId);
+                long entry = merged.getInheritedSequence(shardId);
+                if (firstEntry == NO_SEQUENCE && secondEntry == NO_SEQUENCE) {
+                    assertThat(entry).isEqualTo(NO_SEQUENCE);
+                } else if (discardIfFolded(firstEntry) == NO_SEQUENCE || discardIfFolded(secondEntry) == NO_SEQUENCE) {
+                    assertThat(FoldedSequences.isFolded(entry)).isTrue();
+                } else {
+                    assertThat(entry).isEqualTo(Math.max(firstEntry, secondEntry));
+                }
+            }
+        }
+    }
 
-        assertThat(parentToken.mergeWith(childToken)).isEqualTo(EMPTY.raiseEntry(1, 3));
-        assertThat(childToken.mergeWith(parentToken)).isEqualTo(EMPTY.raiseEntry(1, 3));
-        assertThat(childToken.mergeWith(childToken)).isEqualTo(childToken);
+    @Test
+    void foldThatEvictsAChildDropsTheKeptParent() {
+        SessionToken token = EMPTY.raiseEntry(CHILD_ID, 9);
+        for (int shardId = 0; shardId < 100; shardId++) {
+            token = token.raiseEntry(shardId, 5);
+        }
+
+        assertThat(token.foldOtherEntries(0).getInheritedSequence(CHILD_ID)).isEqualTo(NO_SEQUENCE);
     }
 
     @Test
@@ -46,5 +72,15 @@ class SplitTokenTest {
                             .filter(shardId -> table.getSlots(shardId).containsSlot(slot)))
                     .containsExactly(table.getShardId(pool, slot));
         }
+    }
+
+    private static SessionToken createRandomToken(SplittableRandom random, int[] shardIds) {
+        SessionToken token = EMPTY;
+        for (int shardId : shardIds) {
+            long sequence = random.nextLong(10);
+            long[] entries = {NO_SEQUENCE, sequence, sequence, FoldedSequences.foldSequence(sequence)};
+            token = token.raiseEntry(shardId, entries[random.nextInt(entries.length)]);
+        }
+        return token;
     }
 }

@@ -8,6 +8,7 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,19 +75,57 @@ class TradeRecoveryTest extends RecoveryFixture {
         assertThat(readCounter("NEW").getElement(1).isNull()).isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void tradeAfterAForcedRecoveryDoesNotHideALostWriteOfItsSession(boolean isShardParticipant) {
-        StorageHost survivor = scenario.getAsyncFollower(0);
-        Fault lag = stopReplicationTo(survivor);
-        String lostToken = incrementCounter();
-        recoverFrom(survivor, lag);
+    @Test
+    void tradeAfterAForcedRecoveryDoesNotHideALostWriteOfItsSession() {
+        String lostToken = loseWrite(this::incrementCounter);
 
-        String token = runTrade(
-                lostToken,
-                isShardParticipant
-                        ? key + ":gift"
-                        : scenario.players.getShardPlayers(1).getLast().getProfileKey());
+        String token = runTrade(lostToken, scenario.players.getShardPlayers(1).getLast().getProfileKey());
+
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET", "INCR"})
+    void participantRefusesTheTokenOfALostWrite(String step) {
+        String token = loseWrite(this::incrementCounter);
+
+        Reply reply = scenario.runCommand("SESSION", token, "REQID", "trade", "TXN", "2", step, otherKey, "2", step, key);
+
+        assertThat(reply.getText()).startsWith("BADTOKEN");
+        assertThat(scenario.runCommand("MGET", key, otherKey)).hasToString("[null, null]");
+    }
+
+    @Test
+    void tokenOfARetriedTradeIsRefusedWhereItsPartWasLost() {
+        String token = loseWrite(() -> {
+            runTrade("NEW", key);
+            return runTrade("NEW", key);
+        });
+
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    void tokenOfARetriedWriteIsRefusedIfThatWasLost() {
+        String token = loseWrite(() -> {
+            runOrder();
+            return runOrder();
+        });
+
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    void retryOfAKeptWriteAfterAForcedRecoveryGetsAnEntryThatIsAccepted() {
+        runOrder();
+        loseWrite(this::incrementCounter);
+
+        assertThat(readValue(runOrder())).isEqualTo("1");
+    }
+
+    @Test
+    void mergedTokenIsRefusedIfTheWriteOfOneBranchWasLost() {
+        String token = loseWrite(() -> scenario.runCommand("TOKENMERGE", "NEW", incrementCounter()).getText());
 
         assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
     }
@@ -102,6 +141,19 @@ class TradeRecoveryTest extends RecoveryFixture {
         assertThat(FoldedSequences.isFolded(getSequence(read.getElement(0).getText())))
                 .as("the entry after a fresh read is folded")
                 .isFalse();
+    }
+
+    /** Returns the token from {@code write}, whose changes in shard 0 a forced recovery has lost. */
+    private String loseWrite(Supplier<String> write) {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        String token = write.get();
+        recoverFrom(survivor, lag);
+        return token;
+    }
+
+    private String runOrder() {
+        return scenario.runCommand("SESSION", "NEW", "REQID", "order", "INCR", key).getElement(0).getText();
     }
 
     /** Returns the token of a trade whose home is in shard 1. */

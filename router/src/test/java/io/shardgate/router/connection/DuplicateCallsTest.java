@@ -16,13 +16,24 @@ class DuplicateCallsTest {
     private final RecordingClient client = new RecordingClient(fixture.router);
 
     @ParameterizedTest
-    @CsvSource({"5 0 r INCR b, 9", "-1 0 r INCR b, -1", "5 0  HLEN b, 9"})
+    @CsvSource({"5 0 r INCR b, 9", "5 0  HLEN b, 9"})
     void duplicateGetsTheReplyOfItsOriginal(String call, long expectedSequence) {
         sendCalls(call, call);
         fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
 
         assertThat(client.takeOutput())
                 .isEqualTo("*3\r\n:1\r\n:9\r\n:4\r\n*3\r\n:2\r\n:" + expectedSequence + "\r\n:4\r\n");
+    }
+
+    @Test
+    void duplicateWithoutAnEntryGetsOnlyAFoldedOne() {
+        sendCalls("-1 0 r INCR b", "-1 0 r INCR b");
+        fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
+
+        assertThat(client.takeOutput())
+                .isEqualTo("*3\r\n:1\r\n:9\r\n:4\r\n"
+                        + ">2\r\n$12\r\nparticipants\r\n*3\r\n$1\r\n2\r\n$1\r\n0\r\n$1\r\n9\r\n"
+                        + "*3\r\n:2\r\n:-2\r\n:4\r\n");
     }
 
     @ParameterizedTest
@@ -41,7 +52,6 @@ class DuplicateCallsTest {
 
     @Test
     void duplicateAlsoDropsTheEntriesOfOtherShards() {
-        client.sendCommands("MULTIPLEX TRANSACTIONS");
         sendCalls("5 0 r INCR b", "5 0 r INCR b");
         var request = fixture.takeOnlyRequest();
 
@@ -70,7 +80,7 @@ class DuplicateCallsTest {
     }
 
     private void sendCalls(String firstCall, String secondCall) {
-        client.sendCommands("MULTIPLEX", "CALL 1 " + firstCall);
+        client.sendCommands("MULTIPLEX TRANSACTIONS", "CALL 1 " + firstCall);
         fixture.environment.advanceMillis(60);
         client.sendCommands("CALL 2 " + secondCall);
     }

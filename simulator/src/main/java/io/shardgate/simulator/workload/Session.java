@@ -1,5 +1,6 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
@@ -177,13 +178,13 @@ public final class Session {
             callback.accept(reply);
         };
         connection.sendUnlessFailed(
-                isFolding ? List.of("MULTIPLEX", "POOLS") : List.of("MULTIPLEX", "POOLS", "SPLITS"),
+                isFolding ? List.of("MULTIPLEX", "POOLS") : List.of("MULTIPLEX", "POOLS", "TRANSACTIONS", "SPLITS"),
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
-                    token = entries.raiseEntry(
-                                    connection.listAnnouncedShardIds().stream()
-                                            .reduce(request.player.shardId, Math::max),
-                                    Long.parseLong(reply.getElement(1).getText()))
+                    long encodedSequence = Long.parseLong(reply.getElement(1).getText());
+                    int shardId = connection.listAnnouncedShardIds().stream().reduce(request.player.shardId, Math::max);
+                    SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
+                    token = (CallSequences.dropsOtherEntries(encodedSequence) ? raised.foldOtherEntries(shardId) : raised)
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));

@@ -1,0 +1,91 @@
+package io.shardgate.router.connection;
+
+import static io.shardgate.protocol.FoldedSequences.encodeForNode;
+import static io.shardgate.protocol.FoldedSequences.foldSequence;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.router.RouterFixture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules for entries that no client library shares with the router. */
+class TokenEntriesTest {
+    private static final SessionToken EMPTY_TOKEN = SessionToken.createEmpty(RouterFixture.CLUSTER_ID);
+
+    private final RouterFixture fixture = new RouterFixture();
+    private final RecordingClient client = new RecordingClient(fixture.router);
+
+    @ParameterizedTest
+    @CsvSource({
+        "MULTIPLEX TRANSACTIONS SPLITS, GET b, false",
+        "MULTIPLEX TRANSACTIONS SPLITS, MGET b {b}:other, false",
+        "MULTIPLEX TRANSACTIONS SPLITS, MGET b c, true",
+        "MULTIPLEX TRANSACTIONS SPLITS, SCAN 0, true",
+        "MULTIPLEX SPLITS, GET b, true"
+    })
+    void callIsFreshUnlessItsEntryCoversIt(String handshake, String command, boolean expectedFresh) {
+        client.sendCommands(handshake, "CALL 1 5 0  " + command);
+
+        assertThat(fixture.takeOnlyRequest().message().isFresh()).isEqualTo(expectedFresh);
+    }
+
+    @Test
+    void callOnSeveralSlotsFoldsTheOtherEntries() {
+        client.sendCommands("MULTIPLEX TRANSACTIONS SPLITS", "CALL 1 5 0  EXISTS b c");
+        fixture.sendReply(fixture.takeOnlyRequest(), ":2\r\n", 7);
+
+        assertThat(client.takeOutput()).isEqualTo("*3\r\n:1\r\n:-10\r\n:2\r\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, true"})
+    void sessionReadOfSeveralSlotsIsFreshOnAParent(boolean hasChildren, boolean expectedFresh) {
+        SessionToken token = hasChildren
+                ? EMPTY_TOKEN
+                        .raiseEntry(0, foldSequence(1))
+                        .raiseEntry(ShardIds.getChildId(0, 0), foldSequence(4))
+                        .raiseEntry(ShardIds.getChildId(0, 1), 2)
+                : EMPTY_TOKEN.raiseEntry(0, 2);
+        client.sendCommands("SESSION " + token + " MGET b c");
+
+        assertThat(fixture.takeOnlyRequest().message().isFresh()).isEqualTo(expectedFresh);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, GET a", "false, GET a", "true, DEL a", "false, DEL a"})
+    void participantGetsTheEntryOfItsSlot(boolean isCall, String step) {
+        String command = "order-7 TXN 2 GET b 2 " + step;
+        if (isCall) {
+            client.sendCommands("MULTIPLEX TRANSACTIONS ENTRIES", "CALL 1 5,1=" + foldSequence(7) + " 0 " + command);
+        } else {
+            client.sendCommands(
+                    "SESSION " + EMPTY_TOKEN.raiseEntry(0, 5).raiseEntry(1, foldSequence(7)) + " REQID " + command);
+        }
+
+        assertThat(fixture.takeRequests())
+                .filteredOn(sent -> sent.message().shardId() == 1)
+                .extracting(sent -> sent.message().tokenSequence())
+                .containsExactly(encodeForNode(foldSequence(7)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"5,", ",1=2", "5,1", "5,1=2=3", "5,-1=2", "5,1=-2", "5,1=x", "5,536854528=1", "-2,1=1"})
+    void malformedEntriesFailOnlyTheirCall(String entries) {
+        client.sendCommands("MULTIPLEX ENTRIES");
+
+        assertThat(client.sendCommands("CALL 1 " + entries + " 0  GET b")).startsWith("*3\r\n:1\r\n:-1\r\n-ERR ");
+    }
+
+    @Test
+    void mergeOfTooManyTokensIsRefused() {
+        String command = "TOKENMERGE" + " NEW".repeat(Limits.MAX_MERGED_TOKEN_COUNT);
+
+        assertThat(client.sendCommands(command)).contains(EMPTY_TOKEN.toString());
+        assertThat(client.sendCommands(command + " NEW")).startsWith("-TOOLARGE TOKENMERGE has 257 tokens");
+    }
+}
