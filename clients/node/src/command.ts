@@ -24,7 +24,15 @@ export class Command<T> {
 
   /** The read also sees what other sessions have just written. */
   withFreshRead(): Command<T> {
-    return new Command(this.argumentList, this.decodeReply, this.hashTag, this.isWrite, true, this.requestId, this.participantTags);
+    return new Command(
+      this.argumentList,
+      this.decodeReply,
+      this.hashTag,
+      this.isWrite,
+      true,
+      this.requestId,
+      this.participantTags,
+    );
   }
 
   /** The write takes effect at most once for `requestId`, also across restarts of this process. */
@@ -33,7 +41,15 @@ export class Command<T> {
     if (byteCount < 1 || byteCount > MAX_REQUEST_ID_BYTES) {
       throw new RangeError(`requestId=${requestId} must be a string of 1 to ${MAX_REQUEST_ID_BYTES} bytes`);
     }
-    return new Command(this.argumentList, this.decodeReply, this.hashTag, this.isWrite, this.isFresh, requestId, this.participantTags);
+    return new Command(
+      this.argumentList,
+      this.decodeReply,
+      this.hashTag,
+      this.isWrite,
+      this.isFresh,
+      requestId,
+      this.participantTags,
+    );
   }
 }
 

@@ -9,6 +9,8 @@ import type { ResolvedSettings } from "./settings.js";
 import { Topology } from "./topology.js";
 
 const MAX_BATCH_BYTES = 32 * 1024;
+/** A router closes the shared connection after a larger frame. CALL adds six arguments. */
+const MAX_ARGUMENT_COUNT = 2 ** 20 - 6;
 const CLOSED_ERROR = "CLOSED the client is closed";
 
 /** Returns a random delay whose bound doubles from 1 ms to 128 ms. */
@@ -52,11 +54,19 @@ export class Dispatcher implements CallContext, ConnectionListener {
 
   submitCall<T>(entries: SessionEntries, command: Command<T>): Promise<T> {
     return new Promise<unknown>((resolve, reject) => {
-      const { callTimeoutMillis, maxInFlightCount } = this.settings;
-      const call = new Call(this, entries, command, performance.now() + callTimeoutMillis, resolve, reject);
-      if (this.isClosed) call.failCall(CLOSED_ERROR);
-      else if (this.unfinishedCalls.size <= maxInFlightCount) this.enqueueCall(call);
-      else call.failCall(`OVERLOADED the client has maxInFlightCount=${maxInFlightCount} unfinished calls`);
+      const refusal = this.findRefusal(command);
+      // A caller that repeats a refused call must not starve the event loop.
+      const rejectCall = refusal === undefined ? reject : (error: Error) => setTimeout(reject, 1, error);
+      const call = new Call(
+        this,
+        entries,
+        command,
+        performance.now() + this.settings.callTimeoutMillis,
+        resolve,
+        rejectCall,
+      );
+      if (refusal === undefined) this.enqueueCall(call);
+      else call.failCall(refusal);
     }) as Promise<T>;
   }
 
@@ -114,6 +124,16 @@ export class Dispatcher implements CallContext, ConnectionListener {
     for (const connection of this.connections) connection.closeSocket("the client is closed");
     for (const call of this.unfinishedCalls) call.failCall(CLOSED_ERROR);
     this.unsentCalls.clear();
+  }
+
+  private findRefusal({ argumentList }: Command<unknown>): string | undefined {
+    const { maxInFlightCount } = this.settings;
+    if (this.isClosed) return CLOSED_ERROR;
+    if (argumentList.length > MAX_ARGUMENT_COUNT) {
+      return `TOOLARGE request of ${argumentList.length} arguments exceeds the limit of ${MAX_ARGUMENT_COUNT}`;
+    }
+    if (this.unfinishedCalls.size < maxInFlightCount) return undefined;
+    return `OVERLOADED the client has maxInFlightCount=${maxInFlightCount} unfinished calls`;
   }
 
   private enqueueCall(call: Call): void {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { inspect } from "node:util";
-import { type ClientSettings, commands, connectToCluster, Transaction } from "../src/index.js";
+import { createCommandFromList } from "../src/command.js";
+import { type ClientSettings, commands, connectToCluster, decoders, Transaction } from "../src/index.js";
 import { SessionEntries } from "../src/session-entries.js";
 import { encodeToken, NO_SEQUENCE, parseToken } from "../src/token.js";
 import { startFakeRouter } from "./fake-router.js";
@@ -50,6 +51,38 @@ test("calls end at the in-flight limit, at their deadline and after close", asyn
   await assert.rejects(result, { name: "OutcomeUnknownError", errorCode: "TIMEOUT", requestId });
   client.close();
   await assert.rejects(executeWrite(), { name: "NotAppliedError", errorCode: "CLOSED" });
+});
+
+test("the repetition of a refused call lets the event loop run", async (context) => {
+  const client = await connectClient(context, {
+    routers: [(await startFakeRouter(context)).address],
+    maxInFlightCount: 1,
+  });
+  const executeWrite = () =>
+    client
+      .createSession()
+      .executeCommand(commands.setValue("a", "x"))
+      .catch((error) => error.errorCode);
+  executeWrite();
+  for (const expectedCode of ["OVERLOADED", "CLOSED"]) {
+    let hasTimerFired = false;
+    setTimeout(() => {
+      hasTimerFired = true;
+    }, 1);
+    for (let index = 0; index < 1000 && !hasTimerFired; index++) assert.equal(await executeWrite(), expectedCode);
+    assert.ok(hasTimerFired, expectedCode);
+    client.close();
+  }
+});
+
+test("a write with too many arguments is not sent", async (context) => {
+  const { address } = await startFakeRouter(context);
+  const client = await connectClient(context, { routers: [address], callTimeoutMillis: 10_000 });
+  const command = createCommandFromList(decoders.decodeInteger, "DEL", Array(2 ** 20 - 6).fill("a"));
+  await assert.rejects(client.createSession().executeCommand(command), {
+    name: "NotAppliedError",
+    errorCode: "TOOLARGE",
+  });
 });
 
 test("a child's entry is dropped only together with its parent's", () => {

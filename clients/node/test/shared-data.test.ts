@@ -57,7 +57,8 @@ async function runScenario(context: TestContext, lines: string[]): Promise<void>
     else if (action === "fragment") router.sendText(`>4\r\n${envelope}:${second}\r\n$${third.length}\r\n${third}\r\n`);
     else if (action === "push") router.sendText(name);
     else if (action === "disconnect") router.disconnectClient();
-    else if (action === "resume") session = client.resumeSession(encodeToken(CLUSTER_ID_WITH_POOLS, parseEntries(line)));
+    else if (action === "resume")
+      session = client.resumeSession(encodeToken(CLUSTER_ID_WITH_POOLS, parseEntries(line)));
     else if (action === "entries") {
       assert.deepEqual(parseToken(CLUSTER_ID_WITH_POOLS, session.exportToken()), parseEntries(line), line);
     } else if (action === "expect") assert.equal(await outcomes.get(name), operands.join(" "), line);
@@ -90,10 +91,7 @@ test("keys have the same shards as in the router", () => {
 test("tokens have the same text as in the router", () => {
   const clusterId = BigInt(vectors.clusterId);
   for (const { entries, text } of vectors.tokens) {
-    assert.equal(
-      encodeToken(clusterId, parseEntries(entries)),
-      text,
-    );
+    assert.equal(encodeToken(clusterId, parseEntries(entries)), text);
     assert.equal(encodeToken(clusterId, parseToken(clusterId, text)), text);
     assert.throws(() => parseToken(clusterId + 1n, text), /BADTOKEN .* expected clusterId/);
     assert.throws(() => parseToken(clusterId, `B${text.slice(1)}`), /BADTOKEN .* checksum/);

@@ -1,9 +1,11 @@
 import asyncio
+import contextlib
 import os
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any, Self, TypeVar, cast
 
 from ._async_client import AsyncClient, AsyncSession
@@ -13,18 +15,26 @@ from ._settings import ClientSettings
 
 T = TypeVar("T")
 
+_STOP_POLL_SECONDS = 0.001
+
 
 class _IoThread:
-    """Only this thread uses the AsyncClient until the thread ends. From then on, the holder of the lock does."""
+    """Only this thread uses the AsyncClient until its event loop has ended. From then on, the holder of the lock does.
+
+    A signal handler may call any method while its thread is inside one, so none waits for what that thread holds.
+    """
 
     def __init__(self, settings: ClientSettings) -> None:
         self._pid = os.getpid()
-        self._lock = threading.Lock()
-        self._is_stopped = False
+        self._lock = threading.RLock()
+        self._operations: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        self._is_stopping = False
+        self._has_thread_ended = False
         self._stop_event = asyncio.Event()
         startup: Future[AsyncClient] = Future()
-        coroutine = self._run_client(settings, startup)
-        self._thread = threading.Thread(target=asyncio.run, args=[coroutine], name="shardgate-io", daemon=True)
+        self._thread = threading.Thread(
+            target=self._run_thread, args=[settings, startup], name="shardgate-io", daemon=True
+        )
         self._thread.start()
         self.client = startup.result()
 
@@ -32,6 +42,8 @@ class _IoThread:
         """Waits for the outcome that start_operation passes to its handler, and raises it if it is an exception."""
         if os.getpid() != self._pid:
             raise RuntimeError(f"the client belongs to pid={self._pid}; connect after the fork")
+        if threading.current_thread() is self._thread:
+            raise RuntimeError("a decoder or finalizer must not wait for a call on the client's I/O thread")
         outcomes: SimpleQueue[object] = SimpleQueue()
 
         def start_safely() -> None:
@@ -40,11 +52,10 @@ class _IoThread:
             except Exception as error:  # noqa: BLE001 - the calling thread raises it.
                 outcomes.put(error)
 
-        with self._lock:
-            if self._is_stopped:
-                start_safely()
-            else:
-                self._loop.call_soon_threadsafe(start_safely)
+        self._operations.put(start_safely)
+        self._schedule_callback(self._start_operations)
+        if self._is_stopping:
+            self.stop_thread()
         outcome = outcomes.get()
         if isinstance(outcome, Exception):
             raise outcome
@@ -56,11 +67,31 @@ class _IoThread:
     def stop_thread(self) -> None:
         if os.getpid() != self._pid:
             return
-        with self._lock:
-            if not self._is_stopped:
-                self._is_stopped = True
-                self._loop.call_soon_threadsafe(self._stop_event.set)
-                self._thread.join()
+        self._is_stopping = True
+        self._schedule_callback(self._stop_event.set)
+        if threading.current_thread() is self._thread:
+            return
+        # Neither Thread.join nor Event.wait is reentrant.
+        while not self._has_thread_ended:
+            time.sleep(_STOP_POLL_SECONDS)
+        self._start_operations()
+
+    def _schedule_callback(self, callback: Callable[[], None]) -> None:
+        # The loop is closed only after stop_thread, which starts the remaining operations.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(callback)
+
+    def _start_operations(self) -> None:
+        with self._lock, contextlib.suppress(Empty):
+            while True:
+                self._operations.get_nowait()()
+
+    def _run_thread(self, settings: ClientSettings, startup: Future[AsyncClient]) -> None:
+        try:
+            asyncio.run(self._run_client(settings, startup))
+        finally:
+            self._has_thread_ended = True
+            self._start_operations()
 
     async def _run_client(self, settings: ClientSettings, startup: Future[AsyncClient]) -> None:
         self._loop = asyncio.get_running_loop()

@@ -1,11 +1,13 @@
 import asyncio
 import time
+from ssl import SSLError
 from typing import Any, Protocol, cast
 
 from hiredis import ProtocolError, PushNotification, Reader, ReplyError, pack_command
 
 from ._call import Call
 from ._errors import RETRYABLE_CODES, parse_error_code
+from ._resolver import resolve_host
 from ._settings import ClientSettings, parse_address
 from ._token import NO_SEQUENCE
 from ._topology import Topology
@@ -124,11 +126,24 @@ class Connection(asyncio.Protocol):
             self.close_socket(f"invalid reply: {error}")
 
     async def _open_socket(self) -> None:
+        # An eager task starts before the dispatcher has listed this connection.
+        await asyncio.sleep(0)
         host, port = parse_address(self.router)
         try:
-            await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=self._settings.ssl_context)
-        except (OSError, UnicodeError) as error:
+            await self._connect_to_any(host, await resolve_host(host, port), port)
+        except Exception as error:  # noqa: BLE001 - the dispatcher reports it, and opens another connection.
             self.close_socket(f"{type(error).__name__}: {error}")
+
+    async def _connect_to_any(self, host: str, addresses: list[str], port: int) -> None:
+        ssl_context = self._settings.ssl_context
+        try:
+            await asyncio.get_running_loop().create_connection(
+                lambda: self, addresses[0], port, ssl=ssl_context, server_hostname=host if ssl_context else None
+            )
+        except OSError as error:
+            if len(addresses) == 1 or isinstance(error, SSLError):
+                raise
+            await self._connect_to_any(host, addresses[1:], port)
 
     def _send_multiplex(self) -> None:
         later_options = _OPTIONS_BY_RELEASE[self._refused_handshake_count]

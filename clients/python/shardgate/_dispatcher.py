@@ -13,6 +13,8 @@ from ._session_entries import SessionEntries
 from ._settings import ClientSettings
 
 _MAX_BATCH_BYTES = 32 * 1024
+# A router closes the shared connection after a larger frame. CALL adds six arguments.
+_MAX_ARGUMENT_COUNT = 2**20 - 6
 _CLOSED_ERROR = "CLOSED the client is closed"
 
 
@@ -55,6 +57,8 @@ class Dispatcher(CallContext):
         max_in_flight_count = self.settings.max_in_flight_count
         if self._is_closed:
             call.fail_call(_CLOSED_ERROR)
+        elif (argument_count := len(command.arguments)) > _MAX_ARGUMENT_COUNT:
+            call.fail_call(f"TOOLARGE request of {argument_count} arguments exceeds the limit of {_MAX_ARGUMENT_COUNT}")
         elif len(self.unfinished_calls) > max_in_flight_count:
             call.fail_call(f"OVERLOADED the client has {max_in_flight_count=} unfinished calls")
         else:

@@ -1,8 +1,27 @@
 import asyncio
 import enum
+import re
+import shutil
+import subprocess
+import tempfile
+import threading
+import unittest
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Any
 from unittest import mock
 
-from shardgate import Client, ClientSettings, NotAppliedError, OutcomeUnknownError, Transaction, commands
+from shardgate import (
+    Client,
+    ClientSettings,
+    NotAppliedError,
+    OutcomeUnknownError,
+    Transaction,
+    commands,
+    create_command,
+    decoders,
+)
 from shardgate._session_entries import SessionEntries
 from shardgate._token import NO_SEQUENCE, encode_token, parse_token
 
@@ -61,6 +80,66 @@ class ClientTest(FakeRouterTestCase):
         with self.assertRaisesRegex(OutcomeUnknownError, "^CLOSED"):
             await result
         self.assertRaisesRegex(NotAppliedError, "^CLOSED", session.execute_command, WRITE)
+
+    async def test_a_write_with_too_many_arguments_is_not_sent(self) -> None:
+        session = (await self.connect_client(await self.start_router(), call_timeout_seconds=10)).create_session()
+        with self.assertRaisesRegex(NotAppliedError, "^TOOLARGE"):
+            await session.execute_command(create_command(decoders.decode_integer, "DEL", *["a"] * (2**20 - 6)))
+
+    async def test_a_signal_handler_may_use_and_close_the_blocking_client_during_a_call(self) -> None:
+        client = await asyncio.to_thread(Client.connect_to_cluster, create_settings(await self.start_router()))
+        session = client.create_session()
+        loop = client._io_thread._loop
+        outcomes: SimpleQueue[object] = SimpleQueue()
+
+        def run_handler_and_schedule(callback: Callable[[], None]) -> None:
+            patch.stop()
+            outcomes.put(session.export_token())
+            client.close()
+            loop.call_soon_threadsafe(callback)
+
+        patch = mock.patch.object(loop, "call_soon_threadsafe", run_handler_and_schedule)
+        patch.start()
+        threading.Thread(target=lambda: outcomes.put(session.export_token()), daemon=True).start()
+        for _ in range(2):
+            self.assertEqual(outcomes.get(timeout=30), encode_token(CLUSTER_ID_WITH_POOLS, {}))
+
+    async def test_a_host_name_is_resolved_without_the_default_executor(self) -> None:
+        router = await self.start_router()
+        router.address = router.address.replace("127.0.0.1", "localhost")
+        with mock.patch.object(asyncio.get_running_loop(), "run_in_executor", side_effect=RuntimeError("shut down")):
+            await self.connect_client(router, call_timeout_seconds=30)
+
+    async def test_an_eager_task_survives_an_immediate_connect_error(self) -> None:
+        router = await self.start_router()
+        loop = asyncio.get_running_loop()
+        create_connection = loop.create_connection
+        errors = [OSError("too many open files")]
+
+        def fail_once(*arguments: Any, **options: Any) -> Any:
+            if errors:
+                raise errors.pop()
+            return create_connection(*arguments, **options)
+
+        def start_eagerly(coroutine: Coroutine[Any, Any, None]) -> asyncio.Future[None]:
+            """Runs the first step at once, as asyncio.eager_task_factory of Python 3.12 does."""
+            try:
+                coroutine.send(None)
+            except Exception:  # noqa: BLE001 - a task would store it.
+                return loop.create_future()
+            return loop.create_task(coroutine)
+
+        with mock.patch.object(loop, "create_connection", fail_once), mock.patch("asyncio.create_task", start_eagerly):
+            await self.connect_client(router, call_timeout_seconds=30)
+
+    @unittest.skipUnless(shutil.which("openssl"), "needs openssl")
+    def test_the_documented_certificates_pass_strict_verification(self) -> None:
+        page = (Path(__file__).parents[3] / "docs/operations/security.md").read_text()
+        script = re.findall(r"```sh\n(openssl req .*?)```", page, re.DOTALL)[0]
+        script += "openssl verify -x509_strict -CAfile ca.crt node.crt"
+        with tempfile.TemporaryDirectory() as directory:
+            result = subprocess.run(["sh", "-ec", script], cwd=directory, capture_output=True, text=True, check=False)
+        self.assertEqual(result.returncode, 0, result.stderr[-500:])
 
     def test_a_child_entry_is_dropped_only_together_with_its_parent_entry(self) -> None:
         entries = SessionEntries({16384: 9, 0: 5})

@@ -38,7 +38,7 @@ final class Call<T extends @Nullable Object> {
     private static final byte[] TRUE = {'1'};
     private static final byte[] FALSE = {'0'};
     private static final byte[] NO_REQUEST_ID = {};
-    private static final int ENVELOPE_ARGUMENT_COUNT = 6;
+    static final int ENVELOPE_ARGUMENT_COUNT = 6;
     private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
 
     /** The application may have blocked the common pool. This pool's threads start on demand, and end when they are idle. */

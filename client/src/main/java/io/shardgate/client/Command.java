@@ -2,6 +2,7 @@ package io.shardgate.client;
 
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.protocol.command.CallScanArguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
@@ -17,6 +18,9 @@ public final class Command<T extends @Nullable Object> {
 
     /** An upper bound of the arguments that {@code CALL} adds. */
     private static final int ENVELOPE_BYTES = 256;
+
+    /** A router closes the shared connection after a larger frame. */
+    private static final int MAX_ARGUMENT_COUNT = RespRequestParser.MAX_ARGUMENT_COUNT - Call.ENVELOPE_ARGUMENT_COUNT;
 
     private static final int LARGE_REQUEST_BYTES = 128 << 10;
 
@@ -78,7 +82,13 @@ public final class Command<T extends @Nullable Object> {
         if (frameBytes > Limits.MAX_REQUEST_BYTES) {
             throw new IllegalArgumentException(Limits.formatSizeError("request", frameBytes, Limits.MAX_REQUEST_BYTES));
         }
-        return new Command<>(arguments, data, decoder, null, false, frameBytes > LARGE_REQUEST_BYTES);
+        if (arguments.length > MAX_ARGUMENT_COUNT) {
+            throw new IllegalArgumentException(
+                    "TOOLARGE request of " + arguments.length + " arguments exceeds the limit of " + MAX_ARGUMENT_COUNT);
+        }
+        // The session's entry does not cover a write whose reply was lost.
+        boolean isFresh = data.type() == CommandType.GETREPLY;
+        return new Command<>(arguments, data, decoder, null, isFresh, frameBytes > LARGE_REQUEST_BYTES);
     }
 
     /** Returns this write with the caller's request ID. Without one, each execution gets a new UUIDv7. */

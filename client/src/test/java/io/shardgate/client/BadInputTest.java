@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,5 +50,15 @@ class BadInputTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Commands.scanKeys("*", "0"))
                 .withMessageContaining("hash tag");
+    }
+
+    @Test
+    void commandWithMoreArgumentsThanARouterParsesIsRefused() {
+        byte[][] arguments = new byte[1 << 20][];
+        Arrays.fill(arguments, new byte[] {'k'});
+        arguments[0] = new byte[] {'D', 'E', 'L'};
+
+        assertThatThrownBy(() -> Command.createCommand(arguments, reply -> reply.readInteger()))
+                .hasMessageStartingWith("TOOLARGE request of 1048576 arguments");
     }
 }

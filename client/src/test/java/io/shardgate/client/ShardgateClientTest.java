@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.client.FakeRouter.ReceivedCall;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.client.Transaction.Comparison;
 import io.shardgate.protocol.InvalidTokenException;
 import io.shardgate.protocol.RespReplyParser;
@@ -117,7 +118,7 @@ class ShardgateClientTest extends FakeRouterFixture {
         answerCall(session, WRITE, -1);
         readCall.sendReply(5, ":1");
         read.join();
-        assertThat(answerCall(session, READ, 6).getSequence()).isEqualTo(-1);
+        assertThat(answerCall(session, READ, 6).getSequence()).isEqualTo(FoldedSequences.foldSequence(5));
         assertThat(answerCall(session, READ, 6).getSequence()).isEqualTo(6);
     }
 

@@ -10,10 +10,11 @@ import java.util.Map;
 
 /**
  * Grants the gold of a payment once, however often, by whichever player and to whichever game server its receipt is
- * presented. The receipt and the player have different shards, so this takes two steps, and each may be repeated.
+ * presented. It takes two steps, and each may be repeated. The record of the grant is on the receipt, so it outlives the erasure of the player.
  */
 public final class Receipts {
     private static final String PLAYER_FIELD = "player";
+    private static final String GRANTED_FIELD = "granted";
 
     /** The first presentation of a receipt, which decides who gets how much. */
     public record Claim(String receiptId, Player player, long gold) {}
@@ -35,7 +36,7 @@ public final class Receipts {
         if (gold < 0) {
             throw new IllegalArgumentException("gold=" + gold + " is negative");
         }
-        String claimKey = "receipt:" + receiptId;
+        String claimKey = getClaimKey(receiptId);
         Command<Map<String, String>> claimRead = Commands.getAllFields(claimKey);
         Map<String, String> fields = session.executeCommand(new Transaction()
                         .addCommand(Commands.setFieldIfMissing(claimKey, PLAYER_FIELD, player.id()))
@@ -49,15 +50,21 @@ public final class Receipts {
                 Long.parseLong(requireNonNull(fields.get(Player.GOLD_FIELD))));
     }
 
-    /** Step 2, on the player's shard: adds the gold. Returns false if it was added before. */
+    /** Step 2, on both shards: marks the claim and adds the gold. Returns false if it was added before. */
     private static boolean grantClaim(Session session, Claim claim) {
-        String receiptsKey = claim.player().getKey("receipts");
+        String claimKey = getClaimKey(claim.receiptId());
         return session.executeCommand(new Transaction()
-                        .requireFieldMissing(receiptsKey, claim.receiptId())
-                        .addCommand(Commands.setField(receiptsKey, claim.receiptId(), Long.toString(claim.gold())))
+                        .requireFieldMissing(claimKey, GRANTED_FIELD)
+                        // The earlier form of this example recorded its grants only here.
+                        .requireFieldMissing(claim.player().getKey("receipts"), claim.receiptId())
+                        .addCommand(Commands.setField(claimKey, GRANTED_FIELD, "1"))
                         .addCommand(Commands.incrementField(
                                 claim.player().getProfileKey(), Player.GOLD_FIELD, claim.gold()))
                         .buildCommand())
                 .isApplied();
+    }
+
+    private static String getClaimKey(String receiptId) {
+        return "receipt:" + receiptId;
     }
 }

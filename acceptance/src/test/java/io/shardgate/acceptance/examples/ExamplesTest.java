@@ -235,6 +235,18 @@ class ExamplesTest {
     }
 
     @Test
+    void grantsNoReceiptAgainAfterTheErasureOfItsPlayer() {
+        Player payer = createPlayer(0, 0, 0);
+        Session session = client.createSession();
+        Receipts.grantReceipt(session, payer, "erased receipt", 500);
+        session.executeCommand(Commands.eraseTag(payer.id()));
+
+        assertThat(Receipts.grantReceipt(session, createPlayer(1, 0, 0), "erased receipt", 500)).isFalse();
+
+        assertThat(session.executeCommand(Commands.getAllFields(payer.getProfileKey()))).isEmpty();
+    }
+
+    @Test
     void completesTheClaimOfACrashedServer() {
         Player payer = createPlayer(0, 0, 0);
         Player other = createPlayer(1, 0, 0);

@@ -333,7 +333,7 @@ final class MultiplexedCalls {
             return result.computeTokenEntry(FoldedSequences.discardIfFolded(tokenSequence));
         }
         long entry = result.isDuplicateResult() && tokenSequence == NO_SEQUENCE
-                ? FoldedSequences.foldSequence(result.sequence())
+                ? FoldedSequences.foldSequence(result.committedSequence())
                 : result.computeTokenEntry(tokenSequence);
         return entry != NO_SEQUENCE && isFolding(result.shardId())
                 ? FoldedSequences.foldSequence(
@@ -459,7 +459,7 @@ final class MultiplexedCalls {
                 participants = new ArrayList<>(participants);
                 participants.add(new CallResult.Participant(
                         result.shardId(),
-                        tokenSequence == NO_SEQUENCE ? result.sequence() : FoldedSequences.unfoldSequence(tokenSequence)));
+                        tokenSequence == NO_SEQUENCE ? result.committedSequence() : FoldedSequences.unfoldSequence(tokenSequence)));
                 dropsEntries = true;
             }
             announceParticipants(callId, participants);

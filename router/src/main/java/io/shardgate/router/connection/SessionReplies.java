@@ -37,7 +37,7 @@ final class SessionReplies {
                 newToken = newToken.foldOtherEntries(result.shardId());
             }
             if (result.isDuplicateResult()) {
-                newToken = newToken.addParticipant(result.shardId(), result.sequence());
+                newToken = newToken.addParticipant(result.shardId(), result.committedSequence());
             }
             for (CallResult.Participant participant : result.participants()) {
                 newToken = newToken.addParticipant(participant.shardId(), participant.sequence());

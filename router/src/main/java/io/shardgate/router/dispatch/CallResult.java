@@ -16,6 +16,8 @@ import java.util.List;
  * @param transactionSequence see {@link io.shardgate.core.message.DataMessage.DataReply}
  * @param shardId the shard under which a session records {@code sequence}, which a split may have changed since the request
  * @param participants those of a transaction on several slots
+ * @param committedSequence the node's newest sequence, at least {@code sequence}. The folded entry of a duplicate gets it, because its shard
+ *     would refuse the original's if a forced recovery has kept that write
  */
 public record CallResult(
         Status status,
@@ -23,7 +25,8 @@ public record CallResult(
         long sequence,
         long transactionSequence,
         int shardId,
-        List<Participant> participants) {
+        List<Participant> participants,
+        long committedSequence) {
     /** The sequence at which a transaction has read or locked a shard. */
     public record Participant(int shardId, long sequence) {}
 
@@ -35,7 +38,7 @@ public record CallResult(
     }
 
     public CallResult(Status status, byte[] reply, long sequence, long transactionSequence, int shardId) {
-        this(status, reply, sequence, transactionSequence, shardId, List.of());
+        this(status, reply, sequence, transactionSequence, shardId, List.of(), sequence);
     }
 
     public enum Status {
@@ -105,18 +108,23 @@ public record CallResult(
 
     /**
      * Returns whether the session must fold its entries of all other shards. The reply may be its first sight of a transaction, whose other
-     * parts those entries may precede.
+     * parts those entries may precede. A new entry at {@code committedSequence} may also follow a transaction that the reply does not name.
      */
     public boolean dropsOtherEntries(long entry) {
         // A folded entry still tells which transactions of its own shard the session has accounted for.
         long tokenSequence = FoldedSequences.discardIfFolded(FoldedSequences.unfoldSequence(entry));
         return sequence != NO_SEQUENCE
                 && (transactionSequence == OWN_TRANSACTION
+                        || (entry == NO_SEQUENCE && isDuplicateResult())
                         || (transactionSequence > 0 && tokenSequence < Math.min(sequence, transactionSequence)));
     }
 
+    public CallResult asDuplicate() {
+        return new CallResult(Status.DUPLICATE, reply, sequence, transactionSequence, shardId, participants, committedSequence);
+    }
+
     public CallResult withReply(byte[] newReply) {
-        return new CallResult(status, newReply, sequence, transactionSequence, shardId, participants);
+        return new CallResult(status, newReply, sequence, transactionSequence, shardId, participants, committedSequence);
     }
 
     /** Returns this result of a home as that of its whole transaction. {@code partResults} are those of its reads or votes. */
@@ -125,6 +133,6 @@ public record CallResult(
                 .filter(part -> sequence != NO_SEQUENCE && part.shardId != shardId)
                 .map(part -> new Participant(part.shardId, part.sequence))
                 .toList();
-        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId, otherShards);
+        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId, otherShards, committedSequence);
     }
 }

@@ -2,7 +2,6 @@ package io.shardgate.router.dispatch;
 
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.protocol.admission.AdmissionLimits;
-import io.shardgate.router.dispatch.CallResult.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -75,14 +74,7 @@ final class DuplicateCalls {
             return null;
         }
         // The write may have run before the duplicate arrived, so its sequence must not start a session.
-        return duplicate.isWrite
-                ? new CallResult(
-                        Status.DUPLICATE,
-                        result.reply(),
-                        result.sequence(),
-                        result.transactionSequence(),
-                        result.shardId())
-                : result;
+        return duplicate.isWrite ? result.asDuplicate() : result;
     }
 
     private static boolean isJoinable(RoutedRequest request) {

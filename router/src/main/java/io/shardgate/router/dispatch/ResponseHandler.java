@@ -10,6 +10,7 @@ import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
+import java.util.List;
 
 /** Decides whether a storage node's reply or refusal completes its request, or where the request goes next. */
 public final class ResponseHandler {
@@ -108,7 +109,9 @@ public final class ResponseHandler {
                             isParseError ? UpgradeErrors.ERROR : reply.reply(),
                             reply.sequence(),
                             reply.transactionSequence(),
-                            request.entryShardId),
+                            request.entryShardId,
+ List.of(),
+ Math.max(reply.sequence(), reply.hints().committedSequence())),
                     nowNanos);
         } else {
             request.isOutcomeUnknown |= request.hasEffect;

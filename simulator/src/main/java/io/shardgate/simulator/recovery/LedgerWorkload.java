@@ -3,6 +3,7 @@ package io.shardgate.simulator.recovery;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
@@ -41,6 +42,9 @@ final class LedgerWorkload {
         boolean mayBeLost;
         boolean wasTokenRefused;
 
+        /** Any later forced recovery of its shard refuses a folded entry. */
+        boolean isFoldedBeforeRecovery;
+
         Write(Player player, String field) {
             this.player = player;
             this.field = field;
@@ -68,10 +72,15 @@ final class LedgerWorkload {
             return List.of("SESSION", token, "HGET", player.getProfileKey(), field);
         }
 
-        /** The reply to a request that the router had to repeat adds no entry to the token. */
         boolean isInToken() {
-            return !token.equals(SessionToken.NEW)
-                    && SessionToken.parseToken(token.getBytes(UTF_8)).findMaxSequence(player::isInShard) == version;
+            return getEntry() == version || FoldedSequences.isFolded(getEntry());
+        }
+
+        /** The reply to a request that the router had to repeat adds a folded entry. */
+        long getEntry() {
+            return token.equals(SessionToken.NEW)
+                    ? SessionToken.NO_SEQUENCE
+                    : SessionToken.parseToken(token.getBytes(UTF_8)).findMaxSequence(player::isInShard);
         }
 
         @Override
@@ -148,7 +157,10 @@ final class LedgerWorkload {
 
     /** Allows the loss of the acknowledged writes that follow {@code heldSequences}, which are by shard ID. */
     void acceptLossAfter(Map<Integer, Long> heldSequences) {
-        acknowledgedWrites.forEach(write -> write.mayBeLost = write.isLost || !isHeld(write, heldSequences));
+        for (Write write : acknowledgedWrites) {
+            write.mayBeLost = write.isLost || !isHeld(write, heldSequences);
+            write.isFoldedBeforeRecovery = FoldedSequences.isFolded(write.getEntry());
+        }
     }
 
     int getAcknowledgedWriteCount() {
@@ -201,6 +213,10 @@ final class LedgerWorkload {
                             "LostTokenIsRefused",
                             write);
                 } else {
+                    if (write.isFoldedBeforeRecovery && runUntilAnswered(write.createTokenRead()).isError()) {
+                        write.token = SessionToken.NEW;
+                        write.wasTokenRefused = false;
+                    }
                     checkInvariant(!write.wasTokenRefused, "KeptTokenIsAccepted", write);
                     if (keptCount++ < CHECKED_KEPT_WRITE_COUNT) {
                         checkInvariant(

@@ -66,10 +66,8 @@ final class Responder {
     void sendReply(StorageRequest call, byte[] reply, long sequence, boolean isDuplicate) {
         releaseCall(call);
         ShardState shard = data.state().findShard(call.request.shardId());
-        // The version of a kept write must not become a token that this node refuses. A session may fold that of a duplicate.
-        long entry = shard != null && shard.isSequenceLost(isDuplicate ? FoldedSequences.foldSequence(sequence) : sequence)
-                ? shard.getSequence()
-                : sequence;
+        // The version of a kept write must not become a token that this node refuses.
+        long entry = shard != null && shard.isSequenceLost(sequence) ? shard.getSequence() : sequence;
         call.router.sendMessage(new DataReply(
                 call.request.callId(), reply, entry, isDuplicate, createHints(shard), call.transactionSequence));
         for (StorageRequest duplicate : removeDuplicates(call)) {

@@ -1,0 +1,16 @@
+# A client without `TRANSACTIONS` missed its own trade
+
+**Found by** an independent model tester of recorded histories. It had been a declared limit.
+
+**Symptom.** Without any fault, a `CALL` client that followed the protocol's rules read a participant's state from before its own trade.
+
+**Cause.** Such a client cannot be told to fold its other entries, and the router still answered its reads by them.
+
+**Fix.** Every read of such a connection is fresh. "Only on shards that have had a trade" is unsafe, because a lagging follower does not know of the first one.
+
+A token that the Java client of 0.2.0 exports remains a limit. It can hold an imported entry that no call has carried since, and no reply in that client's protocol changes another shard's entry.
+The token is then identical to that of a session which has not seen the trade.
+
+**Cost.** Each read of the Java client of 0.2.0 costs an exchange with the primary, fails while its group has none, and joins no equal read that was already sent.
+
+**Test.** `TokenEntriesTest.callIsFreshUnlessItsEntryCoversIt`.

@@ -1,0 +1,22 @@
+# A merge, a retry or an error hid a lost write from its session
+
+**Found by** an independent model tester of recorded histories, and a design review whose lead another model tester repeated.
+
+**Symptom.** After a forced recovery, a session read data older than its acknowledged write without `BADTOKEN`.
+
+**Cause.** The code assumed that dropping an entry is always safe. `TOKENMERGE` kept only common shards, a duplicate recorded nothing, and the libraries erased an entry after a reply without a sequence.
+
+**Fix.** An entry becomes folded, never missing.
+
+- A merge folds an entry that one token lacks. It compares inherited sequences, since a child may be below its parent, and keeps the lower of two folded values.
+- A duplicate adds a folded entry. Its value is the node's committed sequence, from the routing hints: with the original's, the retry of a write that a forced recovery
+  has kept gave a token that was refused at once. Replacing the reply's sequence on the node broke the simulator's `AtMostOnceWrite`, and would not work with nodes of 0.3.0.
+- In `CALL`, the router pushes the call's own shard as a participant, which restores the entry in the libraries of 0.3.0. A folded `new-sequence` would stay folded in them for good.
+- A retried trade records its participants, after a fresh read of the home. Folding the home instead needs a reply without a sequence, and a sequential client would then keep an entry from before the trade.
+
+The libraries of 0.3.0 still erase an entry after an error of the router itself, such as a syntax error.
+
+**Cost.** Merged tokens are longer. More sessions get one `BADTOKEN` from a recovery that lost none of their writes. A duplicate without an entry folds the session's
+other entries, and so does, in `CALL`, a duplicate or an error on a folded one. A retried trade takes one more round trip.
+
+**Test.** `TradeRecoveryTest`, `SessionTokenTest`, `SplitTokenTest`, `clients/testdata/call-scenarios.txt`.
