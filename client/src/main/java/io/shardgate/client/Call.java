@@ -17,14 +17,14 @@ import java.lang.System.Logger.Level;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,13 +109,17 @@ final class Call<T extends @Nullable Object> {
     }
 
     private int findEntryShardId(int knownShardId, DataCommand data) {
-        return entries.findEntryShardId(identity.getPools(), knownShardId, ClusterIdentity.getFirstStep(data).slot());
+        return entries.findEntryShardId(
+                identity.getPools(),
+                knownShardId,
+                ClusterIdentity.getFirstStep(data).slot());
     }
 
     private byte @Nullable [] formatEntryList(int homeShardId) {
         DataCommand data = command.data;
         if (data.steps().size() < 2
-                || (data.slot() != DataCommand.MULTIPLE_SLOTS && !identity.getPools().hasPools())) {
+                || (data.slot() != DataCommand.MULTIPLE_SLOTS
+                        && !identity.getPools().hasPools())) {
             return null;
         }
         int homeSlot = ClusterIdentity.getFirstStep(data).slot();

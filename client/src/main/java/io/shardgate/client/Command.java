@@ -83,8 +83,8 @@ public final class Command<T extends @Nullable Object> {
             throw new IllegalArgumentException(Limits.formatSizeError("request", frameBytes, Limits.MAX_REQUEST_BYTES));
         }
         if (arguments.length > MAX_ARGUMENT_COUNT) {
-            throw new IllegalArgumentException(
-                    "TOOLARGE request of " + arguments.length + " arguments exceeds the limit of " + MAX_ARGUMENT_COUNT);
+            throw new IllegalArgumentException("TOOLARGE request of " + arguments.length
+                    + " arguments exceeds the limit of " + MAX_ARGUMENT_COUNT);
         }
         // The session's entry does not cover a write whose reply was lost.
         boolean isFresh = data.type() == CommandType.GETREPLY;

@@ -142,8 +142,8 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        List<String> arguments =
-                new ArrayList<>(List.of("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName));
+        List<String> arguments = new ArrayList<>(
+                List.of("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName));
         arguments.addAll(OPTIONS_BY_RELEASE.get(refusedHandshakeCount));
         sendCommand(arguments.toArray(String[]::new));
     }

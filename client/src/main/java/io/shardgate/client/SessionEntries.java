@@ -65,7 +65,8 @@ final class SessionEntries {
     int findEntryShardId(PoolTable pools, int shardId, int slot) {
         int entryId = shardId;
         while (!importedSplitIds.isEmpty() && importedSplitIds.contains(entryId)) {
-            entryId = ShardIds.getChildId(entryId, pools.getSlots(entryId).getHalf(0).containsSlot(slot) ? 0 : 1);
+            entryId = ShardIds.getChildId(
+                    entryId, pools.getSlots(entryId).getHalf(0).containsSlot(slot) ? 0 : 1);
         }
         return entryId;
     }

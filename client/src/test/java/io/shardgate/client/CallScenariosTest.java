@@ -73,7 +73,8 @@ class CallScenariosTest extends FakeRouterFixture {
             case "start" -> outcomesByName.put(name, startCall(session, operands));
             case "receive" -> {
                 ReceivedCall call = calls.take();
-                String idChange = attempt != null && attempt.getRequestId().equals(call.getRequestId()) ? "same" : "new";
+                String idChange =
+                        attempt != null && attempt.getRequestId().equals(call.getRequestId()) ? "same" : "new";
                 assertThat(List.of(
                                 call.arguments().get(2),
                                 call.arguments().get(3),
@@ -88,7 +89,8 @@ class CallScenariosTest extends FakeRouterFixture {
                         Long.parseLong(operands.get(0)),
                         String.join(" ", operands.subList(1, operands.size())).stripTrailing());
             case "fragment" ->
-                attempt.sendFragment(Long.parseLong(operands.get(0)), Integer.parseInt(operands.get(1)), operands.get(2));
+                attempt.sendFragment(
+                        Long.parseLong(operands.get(0)), Integer.parseInt(operands.get(1)), operands.get(2));
             case "participant" -> {
                 StringBuilder push = new StringBuilder(">2\r\n$12\r\nparticipants\r\n*3\r\n");
                 for (String number : List.of(attempt.arguments().get(1), operands.get(0), operands.get(1))) {
@@ -96,7 +98,8 @@ class CallScenariosTest extends FakeRouterFixture {
                 }
                 FakeRouter.sendText(attempt.socket(), push.toString());
             }
-            case "expect" -> assertThat(outcomesByName.get(name).join()).as(name).isEqualTo(String.join(" ", operands));
+            case "expect" ->
+                assertThat(outcomesByName.get(name).join()).as(name).isEqualTo(String.join(" ", operands));
             default -> throw new IllegalArgumentException("invalid line: " + words);
         }
     }
@@ -105,7 +108,9 @@ class CallScenariosTest extends FakeRouterFixture {
         String text = String.join(" ", operands.subList(1, operands.size()));
         String commandText = text.startsWith("TXN") ? text.replace(" GET", " 2 GET") : text;
         Command<String> command = Command.createCommand(
-                Arrays.stream(commandText.split(" ", -1)).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new),
+                Arrays.stream(commandText.split(" ", -1))
+                        .map(word -> word.getBytes(UTF_8))
+                        .toArray(byte[][]::new),
                 RespReplyParser::readString);
         return session.submitCommand(operands.get(0).equals("-") ? command : command.withRequestId(operands.get(0)))
                 .handle((result, failure) -> failure instanceof ShardgateException error

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.client.FakeRouter.ReceivedCall;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.client.Transaction.Comparison;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.InvalidTokenException;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.SessionToken;

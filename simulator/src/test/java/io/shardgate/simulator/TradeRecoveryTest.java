@@ -79,7 +79,8 @@ class TradeRecoveryTest extends RecoveryFixture {
     void tradeAfterAForcedRecoveryDoesNotHideALostWriteOfItsSession() {
         String lostToken = loseWrite(this::incrementCounter);
 
-        String token = runTrade(lostToken, scenario.players.getShardPlayers(1).getLast().getProfileKey());
+        String token = runTrade(
+                lostToken, scenario.players.getShardPlayers(1).getLast().getProfileKey());
 
         assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
     }
@@ -89,7 +90,8 @@ class TradeRecoveryTest extends RecoveryFixture {
     void participantRefusesTheTokenOfALostWrite(String step) {
         String token = loseWrite(this::incrementCounter);
 
-        Reply reply = scenario.runCommand("SESSION", token, "REQID", "trade", "TXN", "2", step, otherKey, "2", step, key);
+        Reply reply =
+                scenario.runCommand("SESSION", token, "REQID", "trade", "TXN", "2", step, otherKey, "2", step, key);
 
         assertThat(reply.getText()).startsWith("BADTOKEN");
         assertThat(scenario.runCommand("MGET", key, otherKey)).hasToString("[null, null]");
@@ -125,7 +127,8 @@ class TradeRecoveryTest extends RecoveryFixture {
 
     @Test
     void mergedTokenIsRefusedIfTheWriteOfOneBranchWasLost() {
-        String token = loseWrite(() -> scenario.runCommand("TOKENMERGE", "NEW", incrementCounter()).getText());
+        String token = loseWrite(() ->
+                scenario.runCommand("TOKENMERGE", "NEW", incrementCounter()).getText());
 
         assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
     }
@@ -153,7 +156,9 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     private String runOrder() {
-        return scenario.runCommand("SESSION", "NEW", "REQID", "order", "INCR", key).getElement(0).getText();
+        return scenario.runCommand("SESSION", "NEW", "REQID", "order", "INCR", key)
+                .getElement(0)
+                .getText();
     }
 
     /** Returns the token of a trade whose home is in shard 1. */

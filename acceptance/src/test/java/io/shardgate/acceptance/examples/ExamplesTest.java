@@ -241,9 +241,11 @@ class ExamplesTest {
         Receipts.grantReceipt(session, payer, "erased receipt", 500);
         session.executeCommand(Commands.eraseTag(payer.id()));
 
-        assertThat(Receipts.grantReceipt(session, createPlayer(1, 0, 0), "erased receipt", 500)).isFalse();
+        assertThat(Receipts.grantReceipt(session, createPlayer(1, 0, 0), "erased receipt", 500))
+                .isFalse();
 
-        assertThat(session.executeCommand(Commands.getAllFields(payer.getProfileKey()))).isEmpty();
+        assertThat(session.executeCommand(Commands.getAllFields(payer.getProfileKey())))
+                .isEmpty();
     }
 
     @Test

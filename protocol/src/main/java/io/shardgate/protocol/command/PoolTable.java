@@ -159,7 +159,8 @@ public final class PoolTable {
     /** Returns the entry of {@code token} for {@code slot} of {@code shardId}. It does not depend on the known splits. */
     public long findTokenSequence(SessionToken token, int shardId, int slot) {
         return token.findMaxSequence(entryId -> entryId == shardId
-                || (ShardIds.haveCommonSlots(entryId, shardId) && getSlots(entryId).containsSlot(slot)));
+                || (ShardIds.haveCommonSlots(entryId, shardId)
+                        && getSlots(entryId).containsSlot(slot)));
     }
 
     public int getShardId(Pool pool, int slot) {

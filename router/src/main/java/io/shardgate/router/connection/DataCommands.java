@@ -86,8 +86,8 @@ final class DataCommands {
     /** Returns the reply of {@code TOKENMERGE}. */
     byte[] mergeTokens(byte[][] arguments) {
         if (arguments.length - 1 > Limits.MAX_MERGED_TOKEN_COUNT) {
-            throw new CommandException("TOOLARGE TOKENMERGE has " + (arguments.length - 1) + " tokens, and the limit is "
-                    + Limits.MAX_MERGED_TOKEN_COUNT + "; merge them in several steps");
+            throw new CommandException("TOOLARGE TOKENMERGE has " + (arguments.length - 1)
+                    + " tokens, and the limit is " + Limits.MAX_MERGED_TOKEN_COUNT + "; merge them in several steps");
         }
         SessionToken merged = SessionToken.parseToken(arguments[1], router.getClusterId());
         for (int i = 2; i < arguments.length; i++) {

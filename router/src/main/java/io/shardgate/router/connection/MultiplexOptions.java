@@ -51,6 +51,12 @@ record MultiplexOptions(
             }
         }
         return new MultiplexOptions(
-                isFragmenting, hasDeadlines, supportsPools, supportsTransactions, supportsSplits, supportsEntries, clientName);
+                isFragmenting,
+                hasDeadlines,
+                supportsPools,
+                supportsTransactions,
+                supportsSplits,
+                supportsEntries,
+                clientName);
     }
 }

@@ -455,11 +455,14 @@ final class MultiplexedCalls {
                     result.dropsOtherEntries(tokenSequence) || (readsSeveralSlots && result.sequence() != NO_SEQUENCE);
             List<CallResult.Participant> participants = result.participants();
             if (entry == NO_SEQUENCE && (result.isDuplicateResult() || isErrorOnFoldedEntry(result))) {
-                // A client may discard its entry after a reply without a sequence. As a participant, the shard gets a folded one.
+                // A client may discard its entry after a reply without a sequence. As a participant, the shard gets a
+                // folded one.
                 participants = new ArrayList<>(participants);
                 participants.add(new CallResult.Participant(
                         result.shardId(),
-                        tokenSequence == NO_SEQUENCE ? result.committedSequence() : FoldedSequences.unfoldSequence(tokenSequence)));
+                        tokenSequence == NO_SEQUENCE
+                                ? result.committedSequence()
+                                : FoldedSequences.unfoldSequence(tokenSequence)));
                 dropsEntries = true;
             }
             announceParticipants(callId, participants);

@@ -120,11 +120,13 @@ public record CallResult(
     }
 
     public CallResult asDuplicate() {
-        return new CallResult(Status.DUPLICATE, reply, sequence, transactionSequence, shardId, participants, committedSequence);
+        return new CallResult(
+                Status.DUPLICATE, reply, sequence, transactionSequence, shardId, participants, committedSequence);
     }
 
     public CallResult withReply(byte[] newReply) {
-        return new CallResult(status, newReply, sequence, transactionSequence, shardId, participants, committedSequence);
+        return new CallResult(
+                status, newReply, sequence, transactionSequence, shardId, participants, committedSequence);
     }
 
     /** Returns this result of a home as that of its whole transaction. {@code partResults} are those of its reads or votes. */

@@ -110,8 +110,8 @@ public final class ResponseHandler {
                             reply.sequence(),
                             reply.transactionSequence(),
                             request.entryShardId,
- List.of(),
- Math.max(reply.sequence(), reply.hints().committedSequence())),
+                            List.of(),
+                            Math.max(reply.sequence(), reply.hints().committedSequence())),
                     nowNanos);
         } else {
             request.isOutcomeUnknown |= request.hasEffect;

@@ -51,7 +51,19 @@ public record ShardRequest(
             @Nullable RequestOrigin origin,
             int clientHash,
             long clientDeadlineNanos) {
-        this(shardId, command, tokenSequence, floorSequence, isFresh, requestId, deadlineNanos, isPipelined, origin, clientHash, clientDeadlineNanos, null);
+        this(
+                shardId,
+                command,
+                tokenSequence,
+                floorSequence,
+                isFresh,
+                requestId,
+                deadlineNanos,
+                isPipelined,
+                origin,
+                clientHash,
+                clientDeadlineNanos,
+                null);
     }
 
     /** Returns a fresh read or a write of the router itself. */

@@ -79,6 +79,8 @@ record TransactionContext(
             return transaction.tokenSequence();
         }
         SessionToken entries = transaction.participantEntries();
-        return entries == null ? NO_SEQUENCE : pools.findTokenSequence(entries, computeShardId(key), Slots.computeSlot(key));
+        return entries == null
+                ? NO_SEQUENCE
+                : pools.findTokenSequence(entries, computeShardId(key), Slots.computeSlot(key));
     }
 }

@@ -114,9 +114,12 @@ final class WriteTransaction {
     private void completeDuplicate(byte[] attemptId, List<CallResult> votes, CallResult stored) {
         DataCommand read = CommandTable.parseCommand(
                 new byte[][] {CommandType.GETREPLY.name().getBytes(US_ASCII), plan.getKey(0), attemptId});
-        attempts.context.submitPart(attempts.request, read, current -> callback.accept(
-                current.isError()
-                        ? stored.asTransactionResult(List.of())
-                        : current.withReply(stored.reply()).asTransactionResult(votes)));
+        attempts.context.submitPart(
+                attempts.request,
+                read,
+                current -> callback.accept(
+                        current.isError()
+                                ? stored.asTransactionResult(List.of())
+                                : current.withReply(stored.reply()).asTransactionResult(votes)));
     }
 }

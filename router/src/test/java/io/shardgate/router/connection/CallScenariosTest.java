@@ -56,7 +56,8 @@ class CallScenariosTest {
                 }
                 case "node" -> answerRequest(line.replace("token-in-call", "token"), sequence);
                 case "participant" ->
-                    push = ">2\r\n$12\r\nparticipants\r\n*3\r\n$1\r\n1\r\n" + encodeText(words[2]) + encodeText(words[3]);
+                    push = ">2\r\n$12\r\nparticipants\r\n*3\r\n$1\r\n1\r\n" + encodeText(words[2])
+                            + encodeText(words[3]);
                 case "reply" -> {
                     assertThat(client.takeOutput()).isEqualTo(push + "*3\r\n:1\r\n:" + words[2] + "\r\n" + words[3]);
                     push = "";
@@ -91,7 +92,8 @@ class CallScenariosTest {
                 case "token" -> {
                     Map<Integer, Long> entries = new TreeMap<>();
                     token.visitEntries(entries::put);
-                    assertThat("token " + entries.toString().replaceAll("[{},]", "")).isEqualTo(line);
+                    assertThat("token " + entries.toString().replaceAll("[{},]", ""))
+                            .isEqualTo(line);
                 }
                 default -> {}
             }

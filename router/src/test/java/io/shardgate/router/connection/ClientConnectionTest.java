@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
@@ -215,7 +216,7 @@ class ClientConnectionTest {
     void mergesTokensAndRefusesThoseOfAnotherCluster() {
         SessionToken first = EMPTY_TOKEN.raiseEntry(0, 4).raiseEntry(1, 9);
         assertThat(client.sendCommands("TOKENMERGE " + first + " " + EMPTY_TOKEN.raiseEntry(0, 6)))
-                .isEqualTo(encodeToken(EMPTY_TOKEN.raiseEntry(0, 6)));
+                .isEqualTo(encodeToken(EMPTY_TOKEN.raiseEntry(0, 6).raiseEntry(1, FoldedSequences.foldSequence(9))));
         assertThat(client.sendCommands("SESSION " + SessionToken.createEmpty(1) + " GET b"))
                 .startsWith("-BADTOKEN");
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.RouterFixture;
 import java.util.Collections;
@@ -300,6 +301,7 @@ class PipelineOrderTest {
         assertThat(requests.get(1).message().isFresh()).isTrue();
         fixture.sendReply(requests.get(1), "_\r\n", 5);
         fixture.sendReply(requests.get(0), ":1\r\n", 9, true, HINTS);
-        assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:8\r\n_\r\n*3\r\n:1\r\n:-1\r\n:1\r\n");
+        assertThat(client.takeOutput())
+                .isEqualTo("*3\r\n:2\r\n:8\r\n_\r\n*3\r\n:1\r\n:" + FoldedSequences.foldSequence(9) + "\r\n:1\r\n");
     }
 }

@@ -213,7 +213,8 @@ final class LedgerWorkload {
                             "LostTokenIsRefused",
                             write);
                 } else {
-                    if (write.isFoldedBeforeRecovery && runUntilAnswered(write.createTokenRead()).isError()) {
+                    if (write.isFoldedBeforeRecovery
+                            && runUntilAnswered(write.createTokenRead()).isError()) {
                         write.token = SessionToken.NEW;
                         write.wasTokenRefused = false;
                     }

@@ -184,7 +184,9 @@ public final class Session {
                     long encodedSequence = Long.parseLong(reply.getElement(1).getText());
                     int shardId = connection.listAnnouncedShardIds().stream().reduce(request.player.shardId, Math::max);
                     SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
-                    token = (CallSequences.dropsOtherEntries(encodedSequence) ? raised.foldOtherEntries(shardId) : raised)
+                    token = (CallSequences.dropsOtherEntries(encodedSequence)
+                                    ? raised.foldOtherEntries(shardId)
+                                    : raised)
                             .toString();
                     finish.accept(reply.getElement(2));
                 }));
