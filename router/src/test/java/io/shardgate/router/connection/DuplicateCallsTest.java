@@ -30,10 +30,8 @@ class DuplicateCallsTest {
         sendCalls("-1 0 r INCR b", "-1 0 r INCR b");
         fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
 
-        assertThat(client.takeOutput())
-                .isEqualTo("*3\r\n:1\r\n:9\r\n:4\r\n"
-                        + ">2\r\n$12\r\nparticipants\r\n*3\r\n$1\r\n2\r\n$1\r\n0\r\n$1\r\n9\r\n"
-                        + "*3\r\n:2\r\n:-2\r\n:4\r\n");
+        assertThat(client.takeOutput().replace("\r\n", " "))
+                .isEqualTo("*3 :1 :9 :4 >2 $12 participants *3 $1 2 $1 0 $1 9 *3 :2 :-2 :4 ");
     }
 
     @ParameterizedTest
