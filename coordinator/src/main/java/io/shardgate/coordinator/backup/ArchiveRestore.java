@@ -15,6 +15,7 @@ import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadReply;
+import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.BackupSettings;
@@ -169,13 +170,18 @@ public final class ArchiveRestore {
         }
         CutPass.startPass(context, 0, false, probe -> {
             Map<Integer, Long> firstSequences = current.isRepetition ? state.restore.listFirstSequences() : Map.of();
-            current.result = probe.streamShards()
+            Optional<ShardCut> writtenShard = probe.streamShards()
                     .filter(shard -> shard.hasWriteAfter(firstSequences.getOrDefault(shard.shardId(), 0L)))
-                    .findFirst()
-                    .map(shard -> new AdminResult.Failed("the cluster is not empty: shardId=" + shard.shardId()
-                            + " has had writes. Restore into a new cluster"))
-                    .orElse(null);
-            if (current.result == null && probe.isComplete()) {
+                    .findFirst();
+            if (writtenShard.isPresent()) {
+                // Expiry and the completion of trades are writes too.
+                current.result = current.isRepetition
+                        ? new AdminResult.Done("Cluster " + Long.toHexString(state.getClusterId())
+                                + " has changed since its restore ended, and this command has undone nothing. It began with "
+                                + firstSequences.size() + " restored shards")
+                        : new AdminResult.Failed("the cluster is not empty: shardId="
+                                + writtenShard.get().shardId() + " has had writes. Restore into a new cluster");
+            } else if (probe.isComplete()) {
                 if (current.isRepetition) {
                     current.result = createSummary();
                 } else if (backups.getStatus().settings().isRunning()) {
