@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.backup;
 
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.topology.PoolDefinition;
@@ -10,6 +12,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The committed state of the groups that have answered, by group ID.
@@ -37,5 +41,30 @@ record ClusterCut(
                         shard,
                         (first, second) -> second.sequence() > first.sequence() ? second : first));
         return shards.values();
+    }
+
+    /**
+     * Returns whether {@code point} has writes that this cluster lacks without a forced recovery. Nothing else loses a committed
+     * write, so they are of a copy of the directories, or from before the directories were copied back.
+     */
+    boolean lacksWritesOf(RestorePoint point) {
+        Map<Integer, ShardChain> chains =
+                point.shards().stream().collect(Collectors.toMap(ShardChain::shardId, chain -> chain));
+        return listShards().stream()
+                .filter(ShardCut::isOwner)
+                .anyMatch(shard -> ShardIds.streamPath(shard.shardId())
+                        .boxed()
+                        .flatMap(shardId -> Stream.ofNullable(chains.get(shardId)))
+                        .anyMatch(chain -> lacksEndOf(chain, shard)));
+    }
+
+    private static boolean lacksEndOf(ShardChain chain, ShardCut shard) {
+        boolean isAbsent = shard.sequence() < chain.sequence()
+                || shard.lostRanges().stream()
+                        .anyMatch(range -> range.first() <= chain.sequence() && chain.sequence() <= range.last());
+        return isAbsent
+                && shard.lostRanges().stream()
+                        .allMatch(
+                                range -> range.isRestart() || chain.lostRanges().contains(range));
     }
 }
