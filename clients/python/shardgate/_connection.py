@@ -1,17 +1,21 @@
 import asyncio
 import time
+from ssl import SSLError
 from typing import Any, Protocol, cast
 
 from hiredis import ProtocolError, PushNotification, Reader, ReplyError, pack_command
 
 from ._call import Call
 from ._errors import RETRYABLE_CODES, parse_error_code
+from ._resolver import resolve_host
 from ._settings import ClientSettings, parse_address
 from ._token import NO_SEQUENCE
 from ._topology import Topology
 
 TIMER_INTERVAL_SECONDS = 0.05
 _PROBE_INTERVAL_SECONDS = 30
+# The options that routers of the current release, of 0.3.0 and of 0.2.0 accept, beside those that all accept.
+_OPTIONS_BY_RELEASE = (("TRANSACTIONS", "SPLITS", "ENTRIES"), ("TRANSACTIONS", "SPLITS"), ())
 
 
 class ConnectionListener(Protocol):
@@ -37,7 +41,7 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._reader = Reader()
         self._is_authenticating = self._settings.password is not None
-        self._has_repeated_handshake = False
+        self._refused_handshake_count = 0
         self._is_writable = True
         self._is_closed = False
         self._next_call_id = 0
@@ -60,7 +64,7 @@ class Connection(asyncio.Protocol):
 
     def write_call(self, call: Call, now: float) -> int:
         """Buffers the call until flush_output, and returns its size."""
-        request = call.encode_request(self._next_call_id, now)
+        request = call.encode_request(self._next_call_id, now, self._refused_handshake_count == 0)
         self.pending_calls[self._next_call_id] = call
         self._next_call_id += 1
         call.is_awaiting_reply = True
@@ -122,14 +126,27 @@ class Connection(asyncio.Protocol):
             self.close_socket(f"invalid reply: {error}")
 
     async def _open_socket(self) -> None:
+        # An eager task starts before the dispatcher has listed this connection.
+        await asyncio.sleep(0)
         host, port = parse_address(self.router)
         try:
-            await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=self._settings.ssl_context)
-        except (OSError, UnicodeError) as error:
+            await self._connect_to_any(host, await resolve_host(host, port), port)
+        except Exception as error:  # noqa: BLE001 - the dispatcher reports it, and opens another connection.
             self.close_socket(f"{type(error).__name__}: {error}")
 
+    async def _connect_to_any(self, host: str, addresses: list[str], port: int) -> None:
+        ssl_context = self._settings.ssl_context
+        try:
+            await asyncio.get_running_loop().create_connection(
+                lambda: self, addresses[0], port, ssl=ssl_context, server_hostname=host if ssl_context else None
+            )
+        except OSError as error:
+            if len(addresses) == 1 or isinstance(error, SSLError):
+                raise
+            await self._connect_to_any(host, addresses[1:], port)
+
     def _send_multiplex(self) -> None:
-        later_options = () if self._has_repeated_handshake else ("TRANSACTIONS", "SPLITS")
+        later_options = _OPTIONS_BY_RELEASE[self._refused_handshake_count]
         self._send_command(
             "MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", self._listener.client_name, *later_options
         )
@@ -154,10 +171,10 @@ class Connection(asyncio.Protocol):
             self._listener.handle_ready()
 
     def _handle_connection_error(self, error_text: str) -> None:
-        """A router of release 0.2.0 refuses the later options. Its cluster cannot use their features while it runs."""
+        """A router of an earlier release refuses the later options."""
         is_option_refused = error_text.startswith("ERR syntax error; expected MULTIPLEX")
-        if is_option_refused and not self.is_ready and not self._has_repeated_handshake:
-            self._has_repeated_handshake = True
+        if is_option_refused and not self.is_ready and self._refused_handshake_count < len(_OPTIONS_BY_RELEASE) - 1:
+            self._refused_handshake_count += 1
             self._send_multiplex()
         else:
             self.close_socket(error_text)

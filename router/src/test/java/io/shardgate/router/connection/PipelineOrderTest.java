@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.RouterFixture;
 import java.util.Collections;
@@ -140,7 +141,7 @@ class PipelineOrderTest {
         assertThat(fixture.takeRequests())
                 .map(RouterFixture::formatCommand)
                 .allMatch(command -> command.matches("TYPE probe|TXN 3 REQUIREVERSION .*"));
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-CLUSTERDOWN .*\r\n){3}");
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-CLUSTERDOWN\r\n){3}");
     }
 
     @ParameterizedTest
@@ -201,7 +202,7 @@ class PipelineOrderTest {
         client.sendCommands("INCR b", "INCR b", "INCR b", "GET b");
         fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
         fixture.reportOutageForMillis(1_500);
-        assertThat(client.takeOutput()).matches(":1\r\n-TIMEOUT .*\r\n-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
+        assertThat(client.takeOutput()).matches(":1\r\n-TIMEOUT .*\r\n-TIMEOUT .*\r\n-CLUSTERDOWN\r\n");
     }
 
     @Test
@@ -214,7 +215,7 @@ class PipelineOrderTest {
         assertThat(fixture.takeRequests())
                 .map(RouterFixture::formatCommand)
                 .allMatch(command -> command.matches("TYPE probe|TXN 3 REQUIREVERSION .*"));
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n-CLUSTERDOWN .*\r\n");
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN\r\n-CLUSTERDOWN\r\n");
         assertThat(client.sendCommands("SET b 3")).startsWith("-CLUSTERDOWN");
     }
 
@@ -300,6 +301,7 @@ class PipelineOrderTest {
         assertThat(requests.get(1).message().isFresh()).isTrue();
         fixture.sendReply(requests.get(1), "_\r\n", 5);
         fixture.sendReply(requests.get(0), ":1\r\n", 9, true, HINTS);
-        assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:8\r\n_\r\n*3\r\n:1\r\n:-1\r\n:1\r\n");
+        assertThat(client.takeOutput())
+                .isEqualTo("*3\r\n:2\r\n:8\r\n_\r\n*3\r\n:1\r\n:" + FoldedSequences.foldSequence(9) + "\r\n:1\r\n");
     }
 }

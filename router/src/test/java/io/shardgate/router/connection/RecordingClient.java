@@ -20,6 +20,7 @@ final class RecordingClient implements ClientChannel {
     boolean hasUnsentOutput;
     boolean isOutputAcknowledged;
     boolean isAtInputLimit;
+    int progressCount;
     long receivedCount;
     long receiveBufferBytes;
     private long writtenBytes;
@@ -67,6 +68,11 @@ final class RecordingClient implements ClientChannel {
     @Override
     public boolean hasUnparsedInput() {
         return !queuedCommands.isEmpty() || hasIncompleteRequest;
+    }
+
+    @Override
+    public boolean hasQueuedInput() {
+        return !queuedCommands.isEmpty();
     }
 
     @Override
@@ -143,6 +149,11 @@ final class RecordingClient implements ClientChannel {
     @Override
     public CreditAccount getCreditAccount() {
         return owner.account;
+    }
+
+    @Override
+    public void handleProgress() {
+        progressCount++;
     }
 
     @Override
