@@ -72,7 +72,7 @@ public final class CommandEngine {
         return executeRead(reader, arguments, context, Long.MAX_VALUE);
     }
 
-    /** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
+    /** The read must see the writes up to {@code requiredSequence}, so the locks that those have set block it. See {@link Keyspace#checkIgnoredLocks} for later ones. */
     public ReadResult executeRead(
             RecordReader reader, byte[][] arguments, ExecutionContext context, long requiredSequence) {
         DataCommand command;
@@ -90,6 +90,7 @@ public final class CommandEngine {
         keyspace.ignoreLocksAfter(requiredSequence);
         try {
             byte[] reply = execution.executeCommand(command);
+            keyspace.checkIgnoredLocks(command);
             return new ReadResult(
                     reply,
                     execution.getObservedSequence(),

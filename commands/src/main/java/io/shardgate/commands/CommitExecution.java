@@ -8,7 +8,6 @@ import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.commands.idempotency.RetentionState;
 import io.shardgate.commands.idempotency.TimeBounds;
-import io.shardgate.commands.keyspace.KeyEntry;
 import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.keyspace.Keyspace;
@@ -33,7 +32,7 @@ import java.util.TreeSet;
 
 /**
  * One execution of a command of {@link CommitCommands}. Invariants: an attempt gets a decision only together with the record of its request
- * ID, and never after an abort record; an intent exists exactly as long as the locks of its keys.
+ * ID, and never after an abort record; an intent exists exactly as long as the locks of its keys; no limit refuses its resolution.
  */
 final class CommitExecution {
     private static final byte[] CONFLICT_REPLY = CommitCommands.encodeRetryError(0);
@@ -72,16 +71,19 @@ final class CommitExecution {
             if (!request.isYielding() || !request.mustYieldTo(conflict.getLock())) {
                 throw conflict;
             }
-            rows.rollBack(savepoint);
-            if (command.type() == CommandType.TXNDECIDE) {
-                // Another send of this command may still arrive.
-                admission.abortAttempt(rows, getHashTag(), attemptId, time);
-            }
-            return createResult(CONFLICT_REPLY);
+            return refuseAttempt(savepoint, CONFLICT_REPLY);
         } catch (LimitExceededException error) {
-            rows.rollBack(savepoint);
-            return createResult(RespWriter.encodeError(String.valueOf(error.getMessage())));
+            return refuseAttempt(savepoint, RespWriter.encodeError(String.valueOf(error.getMessage())));
         }
+    }
+
+    private WriteResult refuseAttempt(int savepoint, byte[] reply) {
+        rows.rollBack(savepoint);
+        if (command.type() == CommandType.TXNDECIDE) {
+            // The router drops the intents, and another send of this command may still arrive.
+            admission.abortAttempt(rows, getHashTag(), attemptId, time);
+        }
+        return createResult(reply);
     }
 
     /** The keys are locked even if a step fails, because the home stores that failure as the result. */
@@ -91,15 +93,20 @@ final class CommitExecution {
             return CONFLICT_REPLY;
         }
         List<byte[]> keys = listDistinctKeys(command);
-        List<KeyEntry> entries = loadKeys(keys);
+        List<String> typeNames = loadTypeNames(keys);
         int savepoint = rows.getSavepoint();
         byte[] vote = executeSteps(keyspace, command.steps());
-        List<KeyEntry> changedEntries = loadKeys(keys);
+        List<String> changedTypeNames = loadTypeNames(keys);
+        long bytesWithSteps = rows.getBudget().getChangedBytes();
         rows.rollBack(savepoint);
+        long stepBytes = bytesWithSteps - rows.getBudget().getChangedBytes();
         for (int index = 0; index < keys.size(); index++) {
-            boolean changesListing = !entries.get(index).hasSameType(changedEntries.get(index));
-            KeyLock.lockKey(rows, entries.get(index).headKey(), CommitCommands.getPriority(command), changesListing);
+            boolean changesListing = !typeNames.get(index).equals(changedTypeNames.get(index));
+            KeyLock.lockKey(
+                    rows, RowKeys.createHeadKey(keys.get(index)), CommitCommands.getPriority(command), changesListing);
         }
+        // The resolution logs the steps, and the headers that the locks have. Only here is a refusal safe.
+        rows.getBudget().checkReplySize(stepBytes);
         saveRow(intentKey, new Intent(command, keyspace.getContext()).encodeRow());
         return RespValues.joinArray(List.of(vote));
     }
@@ -141,14 +148,13 @@ final class CommitExecution {
     }
 
     private byte[] resolveIntent() {
+        rows.getBudget().removeLimits();
         byte[] intentKey = TransactionRows.createIntentKey(command.slot(), attemptId);
         long committedSequence = CommitCommands.getPrepareSequence(command);
+        boolean isAbort = committedSequence == CommitCommands.ABORT_SEQUENCE;
         byte[] row = rows.copyRow(intentKey);
         if (row == null) {
-            return encodeInteger(
-                    committedSequence == CommitCommands.ABORT_SEQUENCE
-                            ? CommitCommands.NO_INTENT
-                            : confirmAbsence(committedSequence));
+            return encodeInteger(isAbort ? CommitCommands.NO_INTENT : confirmAbsence(committedSequence));
         }
         Intent intent = Intent.decodeRow(row);
         boolean isCommitted = false;
@@ -171,7 +177,8 @@ final class CommitExecution {
                 return reply;
             }
         }
-        return encodeInteger(CommitCommands.RESOLVED);
+        // An intent of another prepare sequence is that of a resend, and not the one that has voted.
+        return encodeInteger(isCommitted || isAbort ? CommitCommands.RESOLVED : confirmAbsence(committedSequence));
     }
 
     /** A deposed primary may never have had the intent. It cannot commit this change, so it does not acknowledge the resolution. */
@@ -209,10 +216,8 @@ final class CommitExecution {
         rows.putRow(key, value);
     }
 
-    private List<KeyEntry> loadKeys(List<byte[]> keys) {
-        List<KeyEntry> entries = new ArrayList<>(keys.size());
-        keys.forEach(key -> entries.add(keyspace.loadKey(key)));
-        return entries;
+    private List<String> loadTypeNames(List<byte[]> keys) {
+        return keys.stream().map(key -> keyspace.loadKey(key).getTypeName()).toList();
     }
 
     private static List<byte[]> listDistinctKeys(DataCommand prepare) {

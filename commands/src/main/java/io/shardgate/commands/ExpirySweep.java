@@ -1,10 +1,8 @@
 package io.shardgate.commands;
 
 import io.shardgate.commands.keyspace.DeadlineIndex;
-import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.RowBuffer;
-import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.Slots;
@@ -52,7 +50,7 @@ public record ExpirySweep(List<RowChange> changes, long sequence, int deletedKey
         int deletedKeyCount = 0;
         for (byte[] rowKey : dueRowKeys) {
             byte[] key = DeadlineIndex.copyKeyName(rowKey);
-            if (KeyLock.findLock(rows, RowKeys.createHeadKey(key)) != null) {
+            if (keyspace.isLocked(key)) {
                 // A locked key does not expire. Its release writes this row again, so a later sweep finds it.
                 continue;
             }

@@ -6,9 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ChangeDecoder;
+import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.KeyLockedException;
+import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.transaction.Intent;
 import io.shardgate.commands.transaction.LoggedTransaction;
+import io.shardgate.commands.transaction.TransactionRows;
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommitCommands;
@@ -20,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,6 +189,90 @@ class CommitTest {
         runCommand(CommitCommands.createResolve(encodeText("a"), older.attemptId(), CommitCommands.ABORT_SEQUENCE));
 
         assertThat(runCommand(decide)).startsWith("-TXNRETRY");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void intentWhoseResolutionExceedsTheWriteLimitIsResolved(boolean isCommitted) {
+        String keys = createKeys(8_000, 4_096);
+        // Release 0.3.0 accepted this intent.
+        DataCommand prepare = CommitCommands.createPrepare(attempt, parseTxn("DEL " + keys), false);
+        RowBuffer rows = new RowBuffer(shard, false);
+        prepare.getKeys().forEach(key -> KeyLock.lockKey(rows, RowKeys.createHeadKey(key), 1, true));
+        rows.putRow(
+                TransactionRows.createIntentKey(prepare.slot(), attempt.attemptId()),
+                new Intent(prepare, new ExecutionContext(shard.timeMillis, 0)).encodeRow());
+        shard.applyEntry(rows.collectChanges());
+
+        assertThat(resolve(isCommitted ? shard.sequence : CommitCommands.ABORT_SEQUENCE))
+                .isEqualTo(":1");
+
+        assertThat(shard.runLine("EXISTS " + keys)).isEqualTo(isCommitted ? ":0" : ":8000");
+    }
+
+    @Test
+    void prepareIsRefusedIfItsStepsAndUnlocksTogetherExceedTheWriteLimit() {
+        String keys = createKeys(4_000, 4_096);
+        long sequence = shard.sequence;
+
+        assertThat(prepare("EXISTS " + keys)).startsWith("*1 *2 :1");
+        resolve(CommitCommands.ABORT_SEQUENCE);
+        // Each new deadline logs the key's header, which has its value.
+        assertThat(prepare(Arrays.stream(keys.split(" "))
+                        .map(key -> "EXPIRE " + key + " 9")
+                        .toArray(String[]::new)))
+                .startsWith("-TOOLARGE the changes and the reply");
+
+        assertThat(shard.sequence).isEqualTo(sequence + 2);
+    }
+
+    @Test
+    void resolutionDoesNotConfirmAnIntentOfAnotherPrepareSequence() {
+        prepare("GET b");
+        long votedSequence = shard.sequence;
+        resolve(CommitCommands.ABORT_SEQUENCE);
+        prepare("GET b");
+
+        assertThat(resolve(votedSequence)).isEqualTo(":0");
+
+        assertThat(shard.runLine("SET b 1")).isEqualTo("+OK");
+    }
+
+    @Test
+    void decisionThatExceededALimitNeverCommits() {
+        shard.runCommand("HSET", "{a}:save", "data", "v".repeat(Limits.MAX_VALUE_BYTES));
+        shard.runLine("SET {a}:lease 1 PX 1");
+        shard.timeMillis += 2;
+        // The rollback after the last step loads the expired key again, which exceeds the limit once more.
+        String[] homeSteps = Stream.of(
+                        Stream.of("EXISTS {a}:lease"),
+                        Stream.generate(() -> "HEXISTS {a}:save data").limit(8))
+                .flatMap(steps -> steps)
+                .toArray(String[]::new);
+        byte[] partIndexes = new byte[homeSteps.length + 1];
+        partIndexes[homeSteps.length] = 1;
+        DataCommand decide = CommitCommands.createDecide(
+                attempt,
+                parseTxn(
+                        Stream.concat(Stream.of(homeSteps), Stream.of("INCR b")).toArray(String[]::new)),
+                parseTxn(homeSteps),
+                partIndexes,
+                new CommitDecision(encodeText("a"), List.of(new CommitDecision.Participant(encodeText("b"), 1))),
+                List.of(encodeText("*2\r\n:1\r\n*1\r\n:1\r\n")));
+        assertThat(runCommand(decide)).startsWith("-TOOLARGE");
+
+        shard.runLine("DEL {a}:save");
+
+        assertThat(runCommand(decide)).startsWith("-TXNRETRY");
+    }
+
+    /** Returns the names, joined by spaces. */
+    private String createKeys(int keyCount, int valueBytes) {
+        shard.useLimits(LayoutLimits.DEFAULT.pageBytes(), LayoutLimits.DEFAULT.chunkBytes());
+        List<String> keys =
+                IntStream.range(0, keyCount).mapToObj(index -> "{b}" + index).toList();
+        keys.forEach(key -> shard.runCommand("SET", key, "v".repeat(valueBytes)));
+        return String.join(" ", keys);
     }
 
     private List<KeyChange> recordChanges() {

@@ -157,6 +157,22 @@ class ExpiryTest {
     }
 
     @Test
+    void writeThatArrivesWhileBothFollowersAreSilentDoesNotSeeAnExpiredKey() {
+        scenario.runCommand("HSET", key, "old", "1");
+        scenario.runCommand("PEXPIRE", key, "4000");
+        List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
+        followers.forEach(follower -> follower.setPaused(true));
+        scenario.runForMillis(5_000);
+
+        List<Reply> replies = scenario.startPipeline("HSET " + key + " new 1");
+        scenario.runForMillis(100);
+        followers.forEach(follower -> follower.setPaused(false));
+
+        assertThat(scenario.awaitFirst(replies)).hasToString("1");
+        assertThat(scenario.runCommand("HKEYS", key)).hasToString("[new]");
+    }
+
+    @Test
     void restoredClusterKeepsAndSweepsDeadlines() throws IOException {
         String deadline = Long.toString(scenario.router.getWallClockMillis() + 60_000);
         scenario.runCommand("SET", key + "Checkpointed", "value", "PXAT", deadline);

@@ -3,7 +3,9 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
@@ -20,7 +22,7 @@ class WrongClockTest {
     private static final long MINUTE_MILLIS = 60_000;
     private static final long DAY_MILLIS = 24 * 60 * MINUTE_MILLIS;
 
-    private final Scenario scenario = new Scenario(1, 1);
+    private Scenario scenario = new Scenario(1, 1);
     private final List<StorageHost> members = scenario.cluster.getGroupHosts(0);
     private final String key = scenario.player.getProfileKey() + ":counter";
     private int expectedCount;
@@ -281,17 +283,21 @@ class WrongClockTest {
                 .isPresent();
     }
 
-    @Test
-    void primaryThatReachesNoFollowerExecutesNoExpiredId() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void primaryThatReachesNoFollowerExecutesNoExpiredId(boolean hasExpiry) {
+        selectFormatLevel(hasExpiry);
         assertIncrements(createRequestId(0));
 
-        sendWhileFollowersAreDown(createRequestId(-DAY_MILLIS));
+        sendWhileFollowersAreDown(createRequestId(-DAY_MILLIS), hasExpiry);
 
         assertIncrements(createRequestId(0));
     }
 
-    @Test
-    void primaryAndRouterThatStayAheadExpireNoCurrentIdWhileNoFollowerIsReachable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void primaryAndRouterThatStayAheadExpireNoCurrentIdWhileNoFollowerIsReachable(boolean hasExpiry) {
+        selectFormatLevel(hasExpiry);
         assertIncrements(createRequestId(0));
         setClocks(List.of(scenario.getPrimary(0), scenario.router), DAY_MILLIS);
         restartHosts(List.of(scenario.router));
@@ -299,16 +305,26 @@ class WrongClockTest {
         assertIncrements(createRequestId(0));
         String requestId = createRequestId(0);
 
-        sendWhileFollowersAreDown(requestId);
+        sendWhileFollowersAreDown(requestId, hasExpiry);
 
         assertIncrements(requestId);
     }
 
-    private void sendWhileFollowersAreDown(String requestId) {
+    private void selectFormatLevel(boolean hasExpiry) {
+        if (!hasExpiry) {
+            scenario = new Scenario(
+                    1,
+                    ClusterSettings.createDefault(1, 1, 2),
+                    cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.EXPIRY - 1)));
+        }
+    }
+
+    /** Only below the format level of expiry does a primary execute a write without a group time. */
+    private void sendWhileFollowersAreDown(String requestId, boolean hasExpiry) {
         List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
         followers.forEach(Host::killProcess);
         scenario.runForMillis(4_000);
-        assertThat(scenario.runCall(requestId, "INCR", key).getText()).startsWith("TIMEOUT ");
+        assertThat(scenario.runCall(requestId, "INCR", key).getText()).startsWith(hasExpiry ? "TRYAGAIN " : "TIMEOUT ");
         followers.forEach(Host::startProcess);
         scenario.runForMillis(5_000);
         scenario.cluster.waitUntilHealthy();

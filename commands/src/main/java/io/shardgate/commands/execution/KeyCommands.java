@@ -1,7 +1,6 @@
 package io.shardgate.commands.execution;
 
 import io.shardgate.commands.keyspace.KeyEntry;
-import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.KeyScan;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.RowKeys;
@@ -39,12 +38,9 @@ final class KeyCommands {
                 }
                 reply.writeInteger(existingCount);
             }
-            case TYPE -> {
-                KeyHead head = keyspace.loadKey(arguments[1]).head();
+            case TYPE ->
                 reply.getWriter()
-                        .writeSimpleString(
-                                head == null ? "none" : head.encoding().getTypeName());
-            }
+                        .writeSimpleString(keyspace.loadKey(arguments[1]).getTypeName());
             case KEYVERSION -> {
                 long version = keyspace.loadVersion(arguments[1]);
                 if (version == keyspace.getWriteSequence()) {
@@ -53,7 +49,9 @@ final class KeyCommands {
                 reply.writeInteger(version);
             }
             case SHARDEXPIRE -> {
-                command.getKeys().forEach(keyspace::loadKey);
+                command.getKeys().stream()
+                        .filter(key -> !keyspace.isLocked(key))
+                        .forEach(keyspace::loadKey);
                 reply.writeOk();
             }
             case SHARDWATCH -> {

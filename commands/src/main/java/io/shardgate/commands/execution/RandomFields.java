@@ -13,15 +13,24 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** {@code HRANDFIELD}. A few fields of a large hash cost one page each. As in Redis, such a sample is only roughly uniform. */
 final class RandomFields {
     /** A draw chooses among this many fields after a random position, which evens out the gaps between positions. */
     private static final int WINDOW_FIELD_COUNT = 16;
 
-    private record Candidate(byte[] name, Supplier<byte[]> value) {}
+    private record Candidate(byte[] name, Supplier<byte[]> value) {
+        SelectedField selectField(RandomFieldOptions options) {
+            return new SelectedField(name, options.hasValues() ? value.get() : null);
+        }
+    }
+
+    /** Unlike a {@link Candidate}, it retains only what the reply has. */
+    private record SelectedField(byte[] name, byte @Nullable [] value) {}
 
     private RandomFields() {}
 
@@ -41,26 +50,59 @@ final class RandomFields {
         }
         long[] counter = {SipHash.computeHash(randomSeed, arguments[0])};
         RandomGenerator random = () -> SipHash.computeHash(counter[0]++, arguments[0]);
-        Consumer<Candidate> output = field -> {
+        Consumer<SelectedField> output = field -> {
             if (options.hasValues()) {
                 reply.getWriter().writeArrayHeader(2);
             }
             reply.writeValue(field.name);
             if (options.hasValues()) {
-                reply.writeValue(field.value.get());
+                reply.writeValue(field.value);
             }
         };
         if (hash.isPaged() && count < hash.getFieldCount() / WINDOW_FIELD_COUNT) {
-            sampleFields(hash, count, isDistinct, random, output);
+            sampleFields(hash, count, isDistinct, random, field -> output.accept(field.selectField(options)));
             return;
         }
-        List<Candidate> fields = new ArrayList<>();
-        hash.visitFields((name, value) -> fields.add(new Candidate(name, value)));
-        for (int index = 0; index < count; index++) {
-            int targetIndex = isDistinct ? index : 0;
-            Collections.swap(fields, targetIndex, random.nextInt(targetIndex, fields.size()));
-            output.accept(fields.get(targetIndex));
+        List<SelectedField> fields = new ArrayList<>();
+        IntSupplier repetitionCounts = createRepetitionCounts(hash.getFieldCount(), count, isDistinct, random);
+        long[] selectedBytes = {0};
+        hash.visitFields((name, value) -> {
+            int repetitionCount = repetitionCounts.getAsInt();
+            if (repetitionCount > 0) {
+                SelectedField field = new Candidate(name, value).selectField(options);
+                selectedBytes[0] += name.length + (field.value == null ? 0 : field.value.length);
+                reply.getBudget().checkReplySize(reply.getSize() + selectedBytes[0]);
+                fields.addAll(Collections.nCopies(repetitionCount, field));
+            }
+        });
+        Collections.shuffle(fields, random);
+        fields.forEach(output);
+    }
+
+    /** Returns, for each of {@code fieldCount} fields in turn, how often a uniform sample of {@code count} has it. */
+    private static IntSupplier createRepetitionCounts(
+            long fieldCount, long count, boolean isDistinct, RandomGenerator random) {
+        int[] visitedCount = {0};
+        int[] selectedCount = {0};
+        if (isDistinct) {
+            return () -> {
+                int repetitionCount =
+                        random.nextLong(fieldCount - visitedCount[0]++) < count - selectedCount[0] ? 1 : 0;
+                selectedCount[0] += repetitionCount;
+                return repetitionCount;
+            };
         }
+        long[] indexes = new long[(int) count];
+        Arrays.setAll(indexes, _ -> random.nextLong(fieldCount));
+        Arrays.sort(indexes);
+        return () -> {
+            int previousCount = selectedCount[0];
+            while (selectedCount[0] < count && indexes[selectedCount[0]] == visitedCount[0]) {
+                selectedCount[0]++;
+            }
+            visitedCount[0]++;
+            return selectedCount[0] - previousCount;
+        };
     }
 
     private static void sampleFields(

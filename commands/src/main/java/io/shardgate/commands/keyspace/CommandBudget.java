@@ -15,6 +15,7 @@ public final class CommandBudget {
 
     private final RecordReader reader;
     private final boolean isWrite;
+    private boolean hasLimits = true;
     private long examinedBytes;
     private long changedBytes;
     /** The unchanged fields that the write logs because it splits or merges their pages. */
@@ -33,6 +34,15 @@ public final class CommandBudget {
         return isWrite;
     }
 
+    /** Exempts a write that must not fail, and whose size an earlier write has checked. */
+    public void removeLimits() {
+        hasLimits = false;
+    }
+
+    public long getChangedBytes() {
+        return changedBytes;
+    }
+
     public void addExaminedRow(int rowBytes) {
         addExaminedBytes(rowBytes + Limits.ROW_OVERHEAD_BYTES);
     }
@@ -46,7 +56,7 @@ public final class CommandBudget {
     public void addExaminedBytes(int byteCount) {
         examinedBytes += byteCount;
         long limitBytes = isWrite ? Limits.MAX_WRITE_EXAMINED_BYTES : Limits.MAX_READ_EXAMINED_BYTES;
-        if (examinedBytes > limitBytes) {
+        if (hasLimits && examinedBytes > limitBytes) {
             throw new LimitExceededException("TOOLARGE the data that a " + (isWrite ? "write" : "read")
                     + " examines exceeds the limit of " + limitBytes + " bytes; split the command");
         }
@@ -65,7 +75,7 @@ public final class CommandBudget {
     }
 
     public void checkReplySize(long replyBytes) {
-        if (isWrite && changedBytes + replyBytes > Limits.MAX_WRITE_BYTES) {
+        if (hasLimits && isWrite && changedBytes + replyBytes > Limits.MAX_WRITE_BYTES) {
             throw new LimitExceededException(Limits.WRITE_TOO_LARGE_ERROR);
         } else if (replyBytes > Limits.MAX_REPLY_BYTES) {
             throw new LimitExceededException(Limits.REPLY_TOO_LARGE_ERROR);

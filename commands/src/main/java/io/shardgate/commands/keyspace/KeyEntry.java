@@ -30,9 +30,9 @@ public record KeyEntry(byte[] key, byte[] headKey, @Nullable KeyHead head, Field
         return head != null && head.encoding().isHash();
     }
 
-    /** Returns whether {@code TYPE} has the same reply for both entries. */
-    public boolean hasSameType(KeyEntry other) {
-        return (head == null) == (other.head == null) && isHash() == other.isHash();
+    /** Returns the reply of {@code TYPE}. */
+    public String getTypeName() {
+        return head == null ? "none" : head.encoding().getTypeName();
     }
 
     public boolean hasFormerRows() {

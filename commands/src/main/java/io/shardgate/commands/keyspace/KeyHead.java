@@ -82,10 +82,14 @@ public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, by
         bytes.get(payloadStart, payload);
         return new KeyHead(
                 Encoding.fromCode(bytes.get(start)),
-                bytes.getLong(start + VERSION_OFFSET),
+                readVersion(bytes, start),
                 (bytes.get(start + 1) & FORMER_ROWS_FLAG) != 0,
                 payload,
                 hasDeadline ? bytes.getLong(start + PAYLOAD_OFFSET) : NO_DEADLINE);
+    }
+
+    static long readVersion(ByteBuffer bytes, int headOffset) {
+        return bytes.getLong(headOffset + VERSION_OFFSET);
     }
 
     /** Replaces {@code oldVersion} in the {@code fragments} that one write logs for a head. A {@link KeyLock} has its sequence at the same offset. */

@@ -25,7 +25,7 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
     /** The value of the change that deletes a placeholder, which is not the deletion of a key. */
     private static final byte[] PLACEHOLDER_DELETION = FieldRows.encodeFragment(KeyHead.NO_BYTES, List.of());
 
-    /** Locks the key of {@code headKey} at the sequence of the current write. */
+    /** Locks the key of {@code headKey} at the sequence of the current write. The budget counts the header, as it does for {@link #unlockKey}. */
     public static void lockKey(RowBuffer rows, byte[] headKey, long priority, boolean changesListing) {
         ByteBuffer record = rows.findRecord(headKey);
         byte[] header = record == null ? KeyHead.NO_BYTES : copyHeader(record, 0);
@@ -36,11 +36,11 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
                 .putLong(priority)
                 .put(header)
                 .array();
-        changeHead(
-                rows,
-                record == null ? Kind.PUT : Kind.APPEND,
-                headKey,
-                FieldRows.encodeFragment(lockedHeader, List.of()));
+        if (record == null) {
+            changeHead(rows, Kind.PUT, headKey, FieldRows.encodeFragment(lockedHeader, List.of()));
+        } else {
+            rows.appendHeader(headKey, lockedHeader);
+        }
     }
 
     public static @Nullable KeyLock findLock(RecordReader rows, byte[] headKey) {
@@ -57,6 +57,11 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
                         bytes.getLong(offset + 2),
                         bytes.getLong(offset + 2 + Long.BYTES),
                         bytes.get(offset + 1) != 0);
+    }
+
+    /** Returns whether the header of the locked head {@code record} is the lock alone. */
+    static boolean isPlaceholder(ByteBuffer record) {
+        return new FieldRecord(record).getBodyStart() == FieldRecord.HEADER_OFFSET + PREFIX_BYTES;
     }
 
     /** Returns the offset of the {@link KeyHead} in the header that starts at {@code offset}. */

@@ -78,6 +78,7 @@ public final class KeyScan {
         }
         int headStart = last.headerStart() + (lock == null ? 0 : KeyLock.PREFIX_BYTES);
         if (headStart < last.headerEnd()) {
+            keyspace.recordScannedVersion(KeyHead.readVersion(ByteBuffer.wrap(row), headStart));
             visitFormerKeysUpTo(headKey);
             visitKey(headKey, Encoding.fromCode(row[headStart]), row.length);
         }

@@ -7,6 +7,7 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.command.DataCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +43,8 @@ public final class Keyspace {
     private boolean hasExposedWriteSequence;
     private boolean keepsVersions;
     private long maxBlockingSequence = Long.MAX_VALUE;
-    private boolean hasIgnoredLock;
+    private @Nullable IgnoredLocks ignoredLocks;
+    private long scannedVersion;
 
     public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) {
         this(rows, limits, formerLayout, ExecutionContext.WITHOUT_TIME);
@@ -121,7 +123,22 @@ public final class Keyspace {
     }
 
     public boolean hasIgnoredLock() {
-        return hasIgnoredLock;
+        return ignoredLocks != null;
+    }
+
+    /** Ends {@code read}. Throws {@link KeyLockedException} if it has to wait for one of its {@link IgnoredLocks} after all. */
+    public void checkIgnoredLocks(DataCommand read) {
+        if (ignoredLocks != null) {
+            ignoredLocks.checkLaterChanges(rows, read, scannedVersion);
+        }
+    }
+
+    void recordScannedVersion(long version) {
+        scannedVersion = Math.max(scannedVersion, version);
+    }
+
+    public boolean isLocked(byte[] key) {
+        return KeyLock.findLock(rows, RowKeys.createHeadKey(key)) != null;
     }
 
     /** Throws {@link KeyLockedException} unless the command may ignore {@code lock}. */
@@ -129,7 +146,10 @@ public final class Keyspace {
         if (lock.prepareSequence() <= maxBlockingSequence) {
             throw new KeyLockedException(lock);
         }
-        hasIgnoredLock = true;
+        if (ignoredLocks == null) {
+            ignoredLocks = new IgnoredLocks();
+        }
+        ignoredLocks.addLock(lock);
     }
 
     /** Returns null for a placeholder too. */
@@ -140,7 +160,7 @@ public final class Keyspace {
             return bytes;
         }
         checkLock(lock);
-        return new FieldRecord(bytes).getBodyStart() == FieldRecord.HEADER_OFFSET + KeyLock.PREFIX_BYTES ? null : bytes;
+        return KeyLock.isPlaceholder(bytes) ? null : bytes;
     }
 
     public long loadVersion(byte[] key) {
@@ -204,7 +224,10 @@ public final class Keyspace {
             if (observedDeadlines == null) {
                 observedDeadlines = new ObservedDeadlines(context);
             }
-            observedDeadlines.addKey(entry);
+            // A locked key does not expire.
+            if (KeyLock.decodeLock(entry.headKey(), entry.headRecord().bytes(), FieldRecord.HEADER_OFFSET) == null) {
+                observedDeadlines.addKey(entry);
+            }
         } else if (entry.getDeadlineMillis() < context.timeMillis()) {
             expiries.add(new Expiry(entry.key(), rows.getSavepoint()));
             deleteKey(entry);

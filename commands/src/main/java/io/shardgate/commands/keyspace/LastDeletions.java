@@ -41,6 +41,16 @@ public record LastDeletions(long keyHash, long sequence, long otherKeysSequence)
         return bucket.keyHash == keyHash ? bucket.sequence : bucket.otherKeysSequence;
     }
 
+    /** Returns the sequence of the last deletion of any key of {@code slot}, or 0. */
+    static long getSlotDeletionBound(RecordReader rows, int slot) {
+        long firstKeyHash = ScanCursors.computePosition(slot, 0);
+        long bound = 0;
+        for (long index = 0; index < (1 << BUCKET_BITS) / Slots.SLOT_COUNT; index++) {
+            bound = Math.max(bound, loadBucket(rows, firstKeyHash | index << (Long.SIZE - BUCKET_BITS)).sequence);
+        }
+        return bound;
+    }
+
     private static long computeKeyHash(byte[] key) {
         return ScanCursors.computePosition(Slots.computeSlot(key), SipHash.computeHash(key));
     }

@@ -17,7 +17,7 @@ public final class GroupClock {
 
     private final Environment environment;
     private final ProcessClock localClock;
-    private final Map<String, RemoteClock> clocksByFollowerId = new LinkedHashMap<>();
+    private final Map<String, FollowerClock> clocksByFollowerId = new LinkedHashMap<>();
     private @Nullable GroupTime cachedTime;
     private long cachedNanos;
 
@@ -30,12 +30,17 @@ public final class GroupClock {
     public static void loadClasses() {
         ClockReading reading = new ClockReading(0, 0, true);
         GroupTime.combineReadings(List.of(reading, reading));
+        new FollowerClock().recordReading(reading, 0);
     }
 
     public void recordReading(String followerId, ClockReading reading) {
         clocksByFollowerId
-                .computeIfAbsent(followerId, _ -> new RemoteClock())
+                .computeIfAbsent(followerId, _ -> new FollowerClock())
                 .recordReading(reading, environment.getNanoTime());
+        if (cachedTime != null && cachedTime.clockCount() < 2) {
+            // Writes wait for a second clock.
+            cachedTime = null;
+        }
     }
 
     /** Returns the monotonic time since the primary's process started. */
@@ -60,7 +65,7 @@ public final class GroupClock {
 
     private List<ClockReading> listReadings(long nowNanos) {
         List<ClockReading> readings = new ArrayList<>(List.of(localClock.getReading()));
-        for (RemoteClock follower : clocksByFollowerId.values()) {
+        for (FollowerClock follower : clocksByFollowerId.values()) {
             ClockReading reading = follower.findReading(nowNanos);
             if (reading != null) {
                 readings.add(reading);

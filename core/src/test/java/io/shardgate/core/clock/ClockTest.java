@@ -6,7 +6,10 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.ClockReading;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -79,6 +82,43 @@ class ClockTest {
                 .isZero();
         assertThat(GroupTime.combineReadings(List.of(wrong, started, correct)).confirmedMillis())
                 .isEqualTo(START_MILLIS - ProcessClock.MAX_SLEWED_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 5_000})
+    void readingsThatWaitedDuringPausesDoNotSetTheGroupTimeBack(int pauseMillis) {
+        GroupClock group = new GroupClock(environment, clock);
+        recordReadings(group, 0);
+
+        for (int pauseCount = 0; pauseCount < 2; pauseCount++) {
+            elapsedMillis += pauseMillis;
+            IntStream.range(0, 100).forEach(_ -> recordReadings(group, pauseMillis));
+            assertThat(group.getTime().timeMillis()).isEqualTo(START_MILLIS + elapsedMillis);
+            assertThat(group.getTime().clockCount()).isEqualTo(pauseMillis == 1_000 ? 3 : 1);
+        }
+
+        recordReadings(group, 0);
+        assertThat(group.getTime().clockCount()).isEqualTo(3);
+    }
+
+    @Test
+    void groupTimeFollowsClocksThatStayBehind() {
+        GroupClock group = new GroupClock(environment, clock);
+        recordReadings(group, 0);
+
+        for (int index = 0; index < 20; index++) {
+            elapsedMillis += 100;
+            recordReadings(group, DAY_MILLIS);
+            assertThat(group.getTime().clockCount()).isEqualTo(3);
+        }
+
+        assertThat(group.getTime().timeMillis()).isEqualTo(START_MILLIS + elapsedMillis - DAY_MILLIS);
+    }
+
+    private void recordReadings(GroupClock group, long lagMillis) {
+        for (String followerId : List.of("sync", "async")) {
+            group.recordReading(followerId, new ClockReading(START_MILLIS + elapsedMillis - lagMillis, 0, true));
+        }
     }
 
     private static long computeDeadlineBase(ClockReading... readings) {

@@ -21,10 +21,10 @@ public final class CommitCommands {
     /** No intent has this prepare sequence, so resolving with it drops the intent. */
     public static final long ABORT_SEQUENCE = 0;
 
-    /** The reply of a resolve command that has removed an intent. */
+    /** The reply of a resolve command that has removed the intent of its prepare sequence, or with {@link #ABORT_SEQUENCE} any intent. */
     public static final int RESOLVED = 1;
 
-    /** The reply of a resolve command that has found no intent. */
+    /** The reply of a resolve command that has found no such intent. */
     public static final int NO_INTENT = 0;
 
     /** Replaces {@link #NO_INTENT} if a forced recovery may have lost the intent. */

@@ -33,6 +33,9 @@ final class ReadTransaction {
         this.attempts = attempts;
         this.callback = callback;
         plan = attempts.plan;
+        if (plan.command().isWrite()) {
+            throw new IllegalArgumentException("the release of the locks would apply the write steps of the command");
+        }
     }
 
     void startAttempt() {
@@ -87,11 +90,15 @@ final class ReadTransaction {
         }
     }
 
+    /** Each release names its vote, because the resend of a prepare command may have locked the keys a second time. */
     private void releaseLocks(Attempts.Votes outcome) {
         PartResults.collectResults(
                 plan.parts().size(),
-                (receiver, partIndex) -> attempts.resolver.dropIntent(
-                        plan.getKey(partIndex), outcome.attempt().attemptId(), receiver),
+                (receiver, partIndex) -> attempts.resolver.resolveIntent(
+                        plan.getKey(partIndex),
+                        outcome.attempt().attemptId(),
+                        outcome.votes().get(partIndex).sequence(),
+                        receiver),
                 releases -> {
                     if (releases.stream().allMatch(result -> PartResults.hasInteger(result, CommitCommands.RESOLVED))) {
                         completeTransaction(outcome.votes(), releases.getFirst());

@@ -57,18 +57,22 @@ final class TransactionResolver {
 
     /** The attempt must be unable to commit. */
     void dropIntent(byte[] key, byte[] attemptId, Consumer<CallResult> callback) {
-        context.submitInternal(CommitCommands.createResolve(key, attemptId, CommitCommands.ABORT_SEQUENCE), callback);
+        resolveIntent(key, attemptId, CommitCommands.ABORT_SEQUENCE, callback);
+    }
+
+    /** Applies the intent of {@code prepareSequence}. The attempt must have committed, or have no write steps. */
+    void resolveIntent(byte[] key, byte[] attemptId, long prepareSequence, Consumer<CallResult> callback) {
+        context.submitInternal(CommitCommands.createResolve(key, attemptId, prepareSequence), callback);
     }
 
     void applyDecision(byte[] attemptId, CommitDecision decision, Runnable callback) {
         List<CommitDecision.Participant> participants = decision.participants();
         PartResults.collectResults(
                 participants.size(),
-                (receiver, index) -> context.submitInternal(
-                        CommitCommands.createResolve(
-                                participants.get(index).key(),
-                                attemptId,
-                                participants.get(index).prepareSequence()),
+                (receiver, index) -> resolveIntent(
+                        participants.get(index).key(),
+                        attemptId,
+                        participants.get(index).prepareSequence(),
                         receiver),
                 results -> {
                     if (results.stream().noneMatch(CallResult::isError)

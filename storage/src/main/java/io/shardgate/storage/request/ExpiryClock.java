@@ -30,6 +30,11 @@ final class ExpiryClock {
         return isEnabled() && group.clockCount() >= 2 ? group.timeMillis() + getAgeMillis() : 0;
     }
 
+    /** Returns whether keys may have deadlines that the primary cannot judge. */
+    boolean lacksGroupTime() {
+        return isEnabled() && getExpiryMillis() == 0;
+    }
+
     /**
      * Returns the start of a relative deadline, or 0 below the format level of expiry. The group time is too early if one of two clocks is behind, or if their
      * readings were delayed, so a router's clock raises it as far as one member agrees.

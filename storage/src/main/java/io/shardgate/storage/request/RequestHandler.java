@@ -401,6 +401,10 @@ public final class RequestHandler {
             heldCalls.holdCall(call, RefusalReason.DAMAGED);
         } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
+        } else if (serving.writes().getExpiryClock().lacksGroupTime()
+                && !call.getWriteRequest().isResolution()) {
+            // The write would take an expired key for a live one. Without a follower, it could not commit either.
+            responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (isLargeStepDue(call) && !largeWrites.beginStep(call)) {
             return;
         } else if (gate == null

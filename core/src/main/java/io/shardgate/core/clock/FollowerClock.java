@@ -1,0 +1,59 @@
+package io.shardgate.core.clock;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shardgate.core.topology.ClockReading;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clock of a follower, without the readings that have waited in a connection, as they do while the primary is paused. A reading is dated
+ * by its arrival, so a delay makes it look behind. A clock that really is behind stays so in every later reading, and a backlog does not.
+ */
+final class FollowerClock {
+    /** Covers the rounding of the readings, slewing and ordinary jitter. */
+    private static final long MAX_JITTER_MILLIS = 20;
+
+    /** A reading that is behind is accepted after others were, for this long. */
+    private static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(500);
+
+    /** A longer gap between two readings may be a pause, which confirms nothing. */
+    private static final long MAX_COUNTED_GAP_NANOS = CONFIRMATION_NANOS / 5;
+
+    private record Arrival(ClockReading reading, long arrivalNanos) {
+        long getOffsetMillis() {
+            return reading.timeMillis() - NANOSECONDS.toMillis(arrivalNanos);
+        }
+    }
+
+    private final RemoteClock acceptedClock = new RemoteClock();
+    private long acceptedOffsetMillis = Long.MIN_VALUE;
+
+    /** The least delayed of the readings since the last accepted one. */
+    private @Nullable Arrival candidate;
+
+    private long behindNanos;
+    private long lastArrivalNanos;
+
+    void recordReading(ClockReading reading, long nowNanos) {
+        Arrival arrival = new Arrival(reading, nowNanos);
+        behindNanos += Math.min(nowNanos - lastArrivalNanos, MAX_COUNTED_GAP_NANOS);
+        lastArrivalNanos = nowNanos;
+        if (candidate == null || arrival.getOffsetMillis() + MAX_JITTER_MILLIS >= candidate.getOffsetMillis()) {
+            candidate = arrival;
+        }
+        if (candidate.getOffsetMillis() + MAX_JITTER_MILLIS >= acceptedOffsetMillis
+                || behindNanos >= CONFIRMATION_NANOS) {
+            acceptedClock.recordReading(candidate.reading, candidate.arrivalNanos);
+            acceptedOffsetMillis = candidate.getOffsetMillis();
+            candidate = null;
+            behindNanos = 0;
+        }
+    }
+
+    /** Returns null if no recent reading was accepted. */
+    @Nullable
+    ClockReading findReading(long nowNanos) {
+        return acceptedClock.findReading(nowNanos);
+    }
+}
