@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The cluster ID separates a restored cluster from its original. A copy that was started without a restore has the original's IDs, secrets
  * and stored addresses, so a storage node also requires a coordinator in common with its client: the same process, which announces a random
- * incarnation, or most of the same announced addresses. The {@link CoordinatorDirectory} decides which coordinators count.
+ * incarnation. Equal addresses prove nothing, because a copy in another DNS scope has them too. The {@link CoordinatorDirectory} decides which coordinators count.
  */
 public final class ProcessIdentity {
     /** The former incarnations keep a process connected that has been cut off while the coordinators restarted. */
@@ -102,18 +102,12 @@ public final class ProcessIdentity {
 
     /** Returns the server that a connection to {@code target} must reach. */
     synchronized ServerName getExpectedServer(OutboundPeer.Target target) {
-        return new ServerName(
-                target.service(),
-                target.nodeId(),
-                clusterId,
-                listCoordinatorIncarnations(),
-                listCoordinatorAddresses());
+        return new ServerName(target.service(), target.nodeId(), clusterId, listCoordinatorIncarnations());
     }
 
     /** Returns what a client learns before it has authenticated, which excludes the node ID and the cluster ID. */
     ServerName announceServer(Service service) {
-        return new ServerName(
-                service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of(), List.of());
+        return new ServerName(service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of());
     }
 
     /** Returns whether the port of {@code service} is the {@code expected} server, or else the difference. */
@@ -129,14 +123,8 @@ public final class ProcessIdentity {
             return Status.OTHER_CLUSTER;
         }
         List<Long> incarnations = listCoordinatorIncarnations();
-        List<String> addresses = listCoordinatorAddresses();
         boolean hasSameCoordinators = incarnations.equals(expected.coordinatorIncarnations())
-                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations())
-                || 2
-                                * addresses.stream()
-                                        .filter(expected.coordinatorAddresses()::contains)
-                                        .count()
-                        > addresses.size();
+                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations());
         return hasSameCoordinators ? Status.ACCEPTED : Status.OTHER_COORDINATORS;
     }
 
@@ -144,9 +132,5 @@ public final class ProcessIdentity {
         return coordinatorIncarnationsByAddress.values().stream()
                 .flatMap(Collection::stream)
                 .toList();
-    }
-
-    private List<String> listCoordinatorAddresses() {
-        return directory == null ? List.of() : directory.getMemberAddresses();
     }
 }
