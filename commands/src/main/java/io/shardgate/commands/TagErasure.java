@@ -17,7 +17,6 @@ final class TagErasure {
         RowBuffer rows = keyspace.getRows();
         int savepoint = rows.getSavepoint();
         try {
-            keyspace.getContext().checkFormatLevel("ERASETAG");
             int deletedCount = 0;
             for (byte[] key : KeyScan.listTagKeys(keyspace, hashTag)) {
                 deletedCount += keyspace.deleteKey(keyspace.loadKey(key)) ? 1 : 0;

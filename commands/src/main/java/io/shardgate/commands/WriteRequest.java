@@ -11,6 +11,7 @@ import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,28 @@ public final class WriteRequest {
         return type != null && CommitCommands.isResolution(type);
     }
 
+    /** Returns whether the write deletes the expired keys of a read. An execution must have found the arguments valid. */
+    public boolean isExpiry() {
+        return getCommand().type() == CommandType.SHARDEXPIRE;
+    }
+
+    /** Returns whether the write is a valid command that locks keys. */
+    public boolean isPrepare() {
+        try {
+            return findCommitType() == CommandType.TXNPREPARE && getCommand().isWrite();
+        } catch (CommandException reportedByItsExecution) {
+            return false;
+        }
+    }
+
+    /** Returns whether the write, which a lock has blocked, needs several keys to be unlocked at once. */
+    public boolean needsSeveralKeys() {
+        List<byte[]> keys = listKeys();
+        return getCommand().type() == CommandType.ERASETAG
+                || getCommand().steps().stream().anyMatch(step -> step.type() == CommandType.SCAN)
+                || keys.stream().anyMatch(key -> !Arrays.equals(key, keys.getFirst()));
+    }
+
     /** Orders the writes that a lock has blocked: first those that release other locks, and last those that lock the key again. */
     public long getWaitRank() {
         return switch (getCommand().type()) {
@@ -96,7 +119,7 @@ public final class WriteRequest {
         isYielding = true;
     }
 
-    boolean isYielding() {
+    public boolean isYielding() {
         return isYielding;
     }
 

@@ -266,6 +266,22 @@ class CommitTest {
         assertThat(runCommand(decide)).startsWith("-TXNRETRY");
     }
 
+    @Test
+    void reportOfAnIntentDoesNotReadItsSteps() {
+        DataCommand prepare = CommitCommands.createPrepare(attempt, parseTxn("SET b " + "v".repeat(100)), false);
+        byte[] row = new Intent(prepare, ExecutionContext.WITHOUT_TIME).encodeRow();
+
+        assertThat(TransactionRows.describeIfOverdue(
+                        0,
+                        TransactionRows.createIntentKey(prepare.slot(), attempt.attemptId()),
+                        Arrays.copyOf(row, row.length - 105),
+                        1_000))
+                .hasValueSatisfying(report -> {
+                    assertThat(report.homeKey()).isEqualTo(encodeText("a"));
+                    assertThat(report.participantKeys()).containsExactly(encodeText("b"));
+                });
+    }
+
     /** Returns the names, joined by spaces. */
     private String createKeys(int keyCount, int valueBytes) {
         shard.useLimits(LayoutLimits.DEFAULT.pageBytes(), LayoutLimits.DEFAULT.chunkBytes());

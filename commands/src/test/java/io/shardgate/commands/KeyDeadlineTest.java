@@ -3,7 +3,6 @@ package io.shardgate.commands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ChangeDecoder;
 import io.shardgate.commands.keyspace.DeadlineIndex;
 import io.shardgate.commands.keyspace.KeyChange;
@@ -42,18 +41,6 @@ class KeyDeadlineTest {
         shard.timeMillis += 11;
         shard.runLine(command);
         assertThat(shard.countRows("@EHJ")).isZero();
-    }
-
-    @Test
-    void deadlineIsRefusedBelowItsFormatLevel() {
-        long timeMillis = shard.timeMillis;
-        WriteRequest request =
-                new WriteRequest(new byte[] {'1'}, InMemoryShard.encodeArguments("SET", "k", "v", "EX", "1"));
-        WriteResult result = shard.engine.executeWrite(
-                shard, request, new TimeBounds(timeMillis, timeMillis, timeMillis, true, 0, 0));
-        shard.applyEntry(result.changes());
-        assertThat(InMemoryShard.formatReply(result.reply())).startsWith("-ERR expiry needs format level 4");
-        assertThat(shard.countRows("EH")).isZero();
     }
 
     @Test

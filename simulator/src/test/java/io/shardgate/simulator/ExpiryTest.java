@@ -22,6 +22,7 @@ import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.io.IOException;
@@ -75,6 +76,26 @@ class ExpiryTest {
         scenario.submitDeposit();
         assertThat(scenario.getTokenSequence() - firstSequence).isLessThan(20);
         scenario.checkRecovery();
+    }
+
+    @Test
+    void readOfManyKeysEndsWhileTheyKeepExpiring() {
+        int keyCount = 2_000;
+        List<String> keys =
+                IntStream.range(0, keyCount).mapToObj(index -> key + index).toList();
+        String steps = IntStream.range(0, keyCount)
+                .mapToObj(index -> " 5 SET " + keys.get(index) + " value PX " + (1 + index / 2))
+                .collect(Collectors.joining());
+        scenario.runCommand(("TXN" + steps).split(" "));
+        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+        scenario.network.delayLinks(
+                (sender, receiver) -> members.contains(sender) && members.contains(receiver),
+                2 * Durations.MILLISECOND);
+        scenario.runForMillis(10);
+
+        Reply reply = scenario.awaitFirst(scenario.startPipeline("EXISTS " + String.join(" ", keys)));
+
+        assertThat(Integer.parseInt(reply.getText())).isBetween(keyCount * 3 / 4, keyCount - 20);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -25,7 +26,9 @@ class FollowerOutageTest {
         Scenario scenario = new Scenario(
                 1,
                 ClusterSettings.createDefault(1, 2, 1)
-                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits));
+                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
+                // From that level on, a primary refuses every write once its followers have been silent for 3 s.
+                cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.EXPIRY - 1)));
         for (int index = 0; index < RETRY_COUNT; index++) {
             scenario.runCall("answered-" + index, "INCR", "count");
         }

@@ -54,7 +54,6 @@ final class ExpiryCommands {
         if (time == null) {
             return KeyHead.NO_DEADLINE;
         }
-        keyspace.getContext().checkFormatLevel("expiry");
         return time.computeDeadline(keyspace.getContext().deadlineBaseMillis());
     }
 

@@ -1,8 +1,5 @@
 package io.shardgate.commands.keyspace;
 
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.protocol.command.CommandException;
-
 /**
  * The inputs of an execution besides its arguments and the rows: equal contexts give equal results. Only the primary executes a
  * write, and it logs the effects, so no replica applies a write by its own clock.
@@ -21,13 +18,5 @@ public record ExecutionContext(long timeMillis, long deadlineBaseMillis, long ra
     /** Returns false on a follower, and below the format level of expiry. */
     public boolean hasTime() {
         return deadlineBaseMillis != 0;
-    }
-
-    /** Refuses a write whose rows of {@code feature} a member of an earlier release could not read. */
-    public void checkFormatLevel(String feature) {
-        if (!hasTime()) {
-            throw new CommandException("ERR " + feature + " needs format level " + FormatLevels.EXPIRY
-                    + "; run shardgate cluster upgrade");
-        }
     }
 }

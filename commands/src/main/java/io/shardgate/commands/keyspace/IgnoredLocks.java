@@ -18,7 +18,7 @@ final class IgnoredLocks {
 
     void addLock(KeyLock lock) {
         earliestLocksBySlot.merge(
-                Slots.computeSlot(RowKeys.copyKeyName(lock.headKey())),
+                lock.computeSlot(),
                 lock,
                 (first, second) -> first.prepareSequence() <= second.prepareSequence() ? first : second);
     }

@@ -5,6 +5,7 @@ import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowChange.Kind;
+import io.shardgate.protocol.Slots;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,10 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
         }
         FieldRows.Fragment first = FieldRows.Fragment.parseFragment(change.value(), 0);
         return first.headerEnd() > first.headerStart() && change.value()[first.headerStart()] == CODE;
+    }
+
+    public int computeSlot() {
+        return Slots.computeSlot(RowKeys.copyKeyName(headKey));
     }
 
     public boolean isHeldIn(RecordReader rows) {

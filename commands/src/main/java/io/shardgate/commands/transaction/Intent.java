@@ -2,10 +2,13 @@ package io.shardgate.commands.transaction;
 
 import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.core.row.RowNumbers;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * A participant's promise to run its steps if the home commits. Its keys are locked, so executing the steps again in the same context gives
@@ -15,12 +18,23 @@ public record Intent(DataCommand prepare, ExecutionContext context) {
     public static Intent decodeRow(byte[] row) {
         ByteBuffer input = ByteBuffer.wrap(row).position(Integer.BYTES);
         ExecutionContext context = new ExecutionContext(input.getLong(), input.getLong(), input.getLong());
-        byte[][] arguments = new byte[RowNumbers.readInt(input)][];
+        return new Intent(CommandTable.parseRouterCommand(readArguments(row, Integer.MAX_VALUE)), context);
+    }
+
+    /** Returns the prepare command without its steps, whose number would otherwise determine the cost of each report. */
+    static DataCommand decodeWithoutSteps(byte[] row) {
+        byte[][] arguments = readArguments(row, CommitCommands.FIRST_STEP_INDEX);
+        return new DataCommand(CommandType.TXNPREPARE, arguments, Slots.computeSlot(arguments[1]), true, List.of());
+    }
+
+    private static byte[][] readArguments(byte[] row, int maxCount) {
+        ByteBuffer input = ByteBuffer.wrap(row).position(Integer.BYTES + 3 * Long.BYTES);
+        byte[][] arguments = new byte[Math.min(RowNumbers.readInt(input), maxCount)][];
         for (int index = 0; index < arguments.length; index++) {
             arguments[index] = new byte[RowNumbers.readInt(input)];
             input.get(arguments[index]);
         }
-        return new Intent(CommandTable.parseRouterCommand(arguments), context);
+        return arguments;
     }
 
     static int readTimeoutMillis(byte[] row) {

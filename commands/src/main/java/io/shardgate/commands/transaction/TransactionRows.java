@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The keys of {@link RowTables#TRANSACTIONS}: the table, the slot in 2 bytes, the kind of row and the attempt ID. The table's first key
@@ -61,7 +62,7 @@ public final class TransactionRows {
             return Optional.of(new UnresolvedTransaction(
                     shardId, copyAttemptId(key), decision.homeKey(), decision.listParticipantKeys(), true, ageMillis));
         }
-        DataCommand prepare = Intent.decodeRow(row).prepare();
+        DataCommand prepare = Intent.decodeWithoutSteps(row);
         return Optional.of(new UnresolvedTransaction(
                 shardId,
                 copyAttemptId(key),
@@ -69,6 +70,15 @@ public final class TransactionRows {
                 List.of(CommitCommands.getKey(prepare)),
                 false,
                 ageMillis));
+    }
+
+    /** Returns the timeout of the intent in {@code row}, if that is of the transaction with {@code priority} in {@code slot}. */
+    public static OptionalInt findIntentTimeoutMillis(byte[] key, byte[] row, int slot, long priority) {
+        return !isDecision(key)
+                        && ByteBuffer.wrap(key).getShort(1) == slot
+                        && CommitCommands.getPriority(Intent.decodeWithoutSteps(row)) == priority
+                ? OptionalInt.of(Intent.readTimeoutMillis(row))
+                : OptionalInt.empty();
     }
 
     static byte[] copyAttemptId(byte[] key) {

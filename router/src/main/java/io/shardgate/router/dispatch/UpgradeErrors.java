@@ -8,10 +8,11 @@ import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import java.util.regex.Pattern;
 
-/** Invariant: a router sends only commands that it has parsed, so only a node of an earlier release fails to parse one. Such a node has changed nothing. */
+/** Invariant: a router sends only commands that it has parsed, so only a node of an earlier release fails to parse one. A later one refuses the same writes until the format level is raised. Neither has changed anything. */
 public final class UpgradeErrors {
-    static final byte[] ERROR = RespWriter.encodeError(ErrorCode.UPGRADE_UNFINISHED.getPrefix()
-            + ": a storage node of an earlier release does not know this command or option");
+    static final byte[] ERROR = RespWriter.encodeError(
+            ErrorCode.UPGRADE_UNFINISHED.getPrefix()
+                    + ": a storage node of an earlier release does not know this command or option, or 'shardgate cluster upgrade' has not run");
 
     private static final Pattern PARSE_ERROR = Pattern.compile(
             "-ERR (unknown command |TXN step \\d+: (syntax error|'\\w+' is not a data command or a guard))");
@@ -30,6 +31,7 @@ public final class UpgradeErrors {
         }
         String text = new String(reply, ISO_8859_1);
         return PARSE_ERROR.matcher(text).lookingAt()
+                || ErrorCode.findCode(reply) == ErrorCode.UPGRADE_UNFINISHED
                 || (command.type() == CommandType.SET && text.startsWith(SYNTAX_ERROR));
     }
 }

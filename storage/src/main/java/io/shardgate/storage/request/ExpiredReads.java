@@ -65,15 +65,18 @@ final class ExpiredReads {
             return false;
         }
         long groupMillis = getExpiryMillis();
+        if (groupMillis != 0) {
+            read.expiryMillis = read.expiryMillis == 0 ? groupMillis : Math.min(read.expiryMillis, groupMillis);
+        }
         List<byte[]> expiredKeys = deadlines.listExpiredKeys(
-                groupMillis != 0 ? groupMillis : context.clock().getTimeMillis(context.getNanoTime()));
+                groupMillis != 0 ? read.expiryMillis : context.clock().getTimeMillis(context.getNanoTime()));
         if (expiredKeys.isEmpty() && !deadlines.lacksGroupTime()) {
             return false;
         }
         if (groupMillis == 0 || expiredKeys.isEmpty()) {
             responder.sendRefusal(read, RefusalReason.NEEDS_GROUP_TIME);
         } else {
-            deleteKeys(read, expiredKeys);
+            deleteKeys(read, expiredKeys.subList(0, Math.min(expiredKeys.size(), MAX_DELETED_KEY_COUNT)));
         }
         return true;
     }
@@ -84,12 +87,11 @@ final class ExpiredReads {
 
     private void deleteKeys(StorageRequest read, List<byte[]> keys) {
         DataRequest request = read.request;
-        byte[][] arguments = Stream.concat(
-                        Stream.of(COMMAND_NAME), keys.stream().limit(MAX_DELETED_KEY_COUNT))
-                .toArray(byte[][]::new);
+        byte[][] arguments =
+                Stream.concat(Stream.of(COMMAND_NAME), keys.stream()).toArray(byte[][]::new);
         // The request ID is not stored. It only lets the concurrent reads of one key share a deletion.
         writeSubmitter.accept(
-                new DeletionListener(read),
+                new DeletionListener(read, keys),
                 new DataRequest(
                         request.callId(),
                         request.clusterId(),
@@ -110,17 +112,30 @@ final class ExpiredReads {
     /** Receives the answer to the deletion for which a read waits. */
     private final class DeletionListener implements Peer {
         private final StorageRequest read;
+        private final List<byte[]> keys;
 
-        DeletionListener(StorageRequest read) {
+        DeletionListener(StorageRequest read, List<byte[]> keys) {
             this.read = read;
+            this.keys = keys;
         }
 
         @Override
         public void sendMessage(Message message) {
             if (message instanceof DataRefusal refusal) {
                 responder.sendRefusal(read, refusal.reason());
-            } else if (message instanceof DataReply) {
-                context.environment().deferTask(() -> readSubmitter.accept(read));
+            } else if (message instanceof DataReply reply) {
+                context.environment().deferTask(() -> handleReply(reply));
+            }
+        }
+
+        /** An error, such as {@code TOOLARGE}, has deleted nothing, so a repetition of the read would never end. */
+        private void handleReply(DataReply reply) {
+            if (reply.reply()[0] != '-') {
+                readSubmitter.accept(read);
+            } else if (keys.size() > 1) {
+                deleteKeys(read, keys.subList(0, keys.size() / 2));
+            } else {
+                responder.sendReply(read, reply.reply(), reply.sequence(), false);
             }
         }
 

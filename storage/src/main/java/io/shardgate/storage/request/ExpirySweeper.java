@@ -2,6 +2,7 @@ package io.shardgate.storage.request;
 
 import io.shardgate.commands.ExpirySweep;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ExpiryCursor;
@@ -95,12 +96,19 @@ final class ExpirySweeper {
                 batch -> {
                     boolean isValid = batch.isPresent()
                             && due.isWritable.getAsBoolean()
+                            && context.node()
+                                    .space()
+                                    .hasSpaceForExpiry(batch.orElseThrow().changes(), true)
                             && !context.locks().isShardLocked(shardId)
                             && view.isUnchangedIn(due.shard.getReplica());
                     cursor.lowerBound(isValid ? logBatch(due.shard, batch.orElseThrow()) : fromRowKey);
                     view.closeView();
                     batchKeyCount = Math.clamp(isValid ? 2L * maxKeyCount : maxKeyCount / 2, 1, MAX_BATCH_KEY_COUNT);
-                    if (cursor.isDue(timeMillis)) {
+                    // Without space for one key, the next call of startSweep tries again.
+                    boolean lacksSpace = !isValid
+                            && maxKeyCount == 1
+                            && context.node().space().getGroupLevel() == SpaceLevel.FULL;
+                    if (cursor.isDue(timeMillis) && !lacksSpace) {
                         dueShardsById.putIfAbsent(shardId, due);
                     }
                     long pauseNanos = Math.clamp(

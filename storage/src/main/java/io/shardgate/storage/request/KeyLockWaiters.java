@@ -1,10 +1,13 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.commands.WriteRequest;
 import io.shardgate.commands.keyspace.KeyLock;
+import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.CacheMissException;
 import io.shardgate.storage.shard.ShardReplica;
@@ -17,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -24,6 +28,9 @@ import java.util.function.Predicate;
 /**
  * The requests that wait for the key lock of a transaction. Invariant: a cycle of waits ends, because a request whose transaction holds
  * other locks waits only briefly for one lock of an older transaction, and then aborts its attempt. Safety does not depend on this class.
+ *
+ * <p>Transactions that lock two keys in turn would starve a request for both, so such a waiter <em>reserves</em> its slot: a prepare command that
+ * arrives later waits for the same lock. That is an ordinary wait, to which the invariant applies. An overdue lock has no reservations, because its home may be down.
  */
 final class KeyLockWaiters {
     /** Well below a router's smallest limit on its unanswered writes. Further requests wait in their routers. */
@@ -34,10 +41,35 @@ final class KeyLockWaiters {
 
     private record LockId(int shardId, long prepareSequence) {}
 
-    private record Waiter(StorageRequest call, long rank) {}
+    private enum Reason {
+        BLOCKED,
+        /** The request is blocked, and reserves its slot. */
+        RESERVING,
+        /** The prepare command waits behind a reservation. */
+        DEFERRED
+    }
 
-    /** {@code waiters} ascend by rank. */
-    private record WaitQueue(LockId lockId, KeyLock lock, long startNanos, List<Waiter> waiters) {}
+    private record Waiter(StorageRequest call, long rank, Reason reason) {}
+
+    private static final class WaitQueue {
+        final LockId lockId;
+        final KeyLock lock;
+        final int slot;
+        final long startNanos;
+
+        /** They ascend by rank. */
+        final List<Waiter> waiters = new ArrayList<>();
+
+        /** When the lock's intent exceeds its timeout, once that was looked up. */
+        OptionalLong overdueNanos = OptionalLong.empty();
+
+        WaitQueue(LockId lockId, KeyLock lock, long startNanos) {
+            this.lockId = lockId;
+            this.lock = lock;
+            this.startNanos = startNanos;
+            slot = lock.computeSlot();
+        }
+    }
 
     private final NodeContext context;
     private final GroupState state;
@@ -62,9 +94,65 @@ final class KeyLockWaiters {
 
     /** Dispatches {@code call} again when {@code lock} is released, or refuses it. */
     void addWaiter(StorageRequest call, KeyLock lock) {
+        boolean isReserving = call.isWrite() ? call.getWriteRequest().needsSeveralKeys() : call.isOvertakenBy(lock);
+        // The round trip of another read index would end the reservation before the read runs.
+        call.isConfirmed |= isReserving && !call.isWrite() && call.isFresh();
+        addWaiter(call, lock, isReserving ? Reason.RESERVING : Reason.BLOCKED);
+    }
+
+    /** Returns false unless the write {@code call} is a prepare command that a reservation has made wait or yield. */
+    boolean deferPrepare(StorageRequest call, ShardState shard) {
+        WriteRequest request = call.getWriteRequest();
+        if (queuesByLockId.isEmpty() || !request.isPrepare()) {
+            return false;
+        }
+        int slot = request.estimateSlot();
+        for (WaitQueue queue : queuesByLockId.values()) {
+            if (queue.slot == slot && queue.lockId.shardId == call.getShardId() && isReserved(queue, call)) {
+                if (request.isYielding() && request.mustYieldTo(queue.lock)) {
+                    responder.sendReply(call, CommitCommands.encodeRetryError(0), shard.getSequence(), true);
+                } else {
+                    addWaiter(call, queue.lock, Reason.DEFERRED);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Only earlier arrivals count, so that continuing reservations cannot starve {@code prepare}. */
+    private boolean isReserved(WaitQueue queue, StorageRequest prepare) {
+        long rank = prepare.getWriteRequest().getWaitRank();
+        return queue.waiters.stream()
+                        .anyMatch(waiter -> waiter.reason == Reason.RESERVING
+                                && waiter.rank <= rank
+                                && waiter.call.readNanos - prepare.readNanos < 0)
+                && !isOverdue(queue);
+    }
+
+    private boolean isOverdue(WaitQueue queue) {
+        ShardState shard = state.findShard(queue.lockId.shardId);
+        if (shard == null || !shard.getPhase().isOwner() || shard.isDamaged()) {
+            return true;
+        } else if (queue.overdueNanos.isEmpty()) {
+            // The table lacks only an intent that is too new to be applied.
+            queue.overdueNanos = OptionalLong.of(shard.getReplica().getTransactions().listRows().stream()
+                    .flatMapToLong(row ->
+                            TransactionRows.findIntentTimeoutMillis(
+                                            row.key(), row.value(), queue.slot, queue.lock.priority())
+                                    .stream()
+                                    .mapToLong(timeoutMillis ->
+                                            row.addedNanos() + timeoutMillis * NodeContext.MILLISECOND))
+                    .findFirst()
+                    .orElse(queue.startNanos + AdmissionLimits.MAX_BURST_NANOS));
+        }
+        return context.getNanoTime() - queue.overdueNanos.getAsLong() >= 0;
+    }
+
+    private void addWaiter(StorageRequest call, KeyLock lock, Reason reason) {
         List<Waiter> waiters = queuesByLockId.computeIfAbsent(
                         new LockId(call.getShardId(), lock.prepareSequence()),
-                        lockId -> new WaitQueue(lockId, lock, context.getNanoTime(), new ArrayList<>()))
+                        lockId -> new WaitQueue(lockId, lock, context.getNanoTime()))
                 .waiters;
         waitCounter.accept(1);
         call.wasBlocked = true;
@@ -73,7 +161,7 @@ final class KeyLockWaiters {
         while (index > 0 && waiters.get(index - 1).rank > rank) {
             index--;
         }
-        waiters.add(index, new Waiter(call, rank));
+        waiters.add(index, new Waiter(call, rank, reason));
         if (waiters.size() > MAX_WAITER_COUNT) {
             StorageRequest evicted = waiters.removeLast().call;
             if (mustYield(evicted, lock)) {
@@ -123,7 +211,11 @@ final class KeyLockWaiters {
         for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
             if (!findLockState(queue, true).orElse(!includesUnknown)) {
                 boolean blocksReads = findLockState(queue, false).orElse(!includesUnknown);
-                removeCalls(queue, call -> call.isWrite() || !blocksReads).forEach(dispatcher);
+                // A deferred prepare command follows the reads too.
+                removeCalls(
+                                queue,
+                                waiter -> !blocksReads || (waiter.call.isWrite() && waiter.reason != Reason.DEFERRED))
+                        .forEach(dispatcher);
             }
         }
     }
@@ -134,11 +226,13 @@ final class KeyLockWaiters {
         for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
             removeCalls(
                             queue,
-                            call -> nowNanos - call.readNanos >= AdmissionLimits.MAX_BURST_NANOS
-                                    || call.isExpired(nowNanos))
+                            waiter -> nowNanos - waiter.call.readNanos >= AdmissionLimits.MAX_BURST_NANOS
+                                    || waiter.call.isExpired(nowNanos))
                     .forEach(call -> responder.sendRefusal(call, RefusalReason.LOCKED));
+            removeCalls(queue, waiter -> waiter.reason == Reason.DEFERRED && !isReserved(queue, waiter.call))
+                    .forEach(dispatcher);
             if (nowNanos - queue.startNanos >= CHECK_INTERVAL_NANOS) {
-                removeCalls(queue, call -> mustYield(call, queue.lock)).forEach(this::dispatchYielding);
+                removeCalls(queue, waiter -> mustYield(waiter.call, queue.lock)).forEach(this::dispatchYielding);
             }
         }
         if (!queuesByLockId.isEmpty()) {
@@ -155,9 +249,9 @@ final class KeyLockWaiters {
         dispatcher.accept(call);
     }
 
-    private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<StorageRequest> filter) {
+    private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<Waiter> filter) {
         List<StorageRequest> calls = new ArrayList<>();
-        queue.waiters.removeIf(waiter -> filter.test(waiter.call) && calls.add(waiter.call));
+        queue.waiters.removeIf(waiter -> filter.test(waiter) && calls.add(waiter.call));
         if (!calls.isEmpty() && queue.waiters.isEmpty()) {
             queuesByLockId.remove(queue.lockId);
         }

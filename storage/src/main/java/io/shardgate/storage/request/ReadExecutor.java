@@ -251,7 +251,12 @@ final class ReadExecutor {
     private void sendResult(
             StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
         if (result.blockingLock() != null) {
-            lockWaiters.addWaiter(call, result.blockingLock());
+            if (call.wasBlocked && call.isOvertakenBy(result.blockingLock()) && !(roles.getRole() instanceof Primary)) {
+                // Only a primary can make further transactions wait for this read.
+                responder.sendRefusal(call, RefusalReason.LOCKED);
+            } else {
+                lockWaiters.addWaiter(call, result.blockingLock());
+            }
             releaseDuplicates(call, replica, sequence, null);
             return;
         } else if (expiredReads.interceptResult(call, result)) {

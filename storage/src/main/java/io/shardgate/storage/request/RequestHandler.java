@@ -306,18 +306,20 @@ public final class RequestHandler {
     public void freeUnusedRows(ShardState shard) {
         Serving current = serving;
         if (current != null) {
-            // A shard that is moving waits for its new owner, so the entry never has to pass a gate.
-            current.writes()
-                    .maintainShard(
-                            shard,
-                            () -> serving == current
-                                    && shard.getPhase() == ShardPhase.OWNED
-                                    && !shard.isSplitAppended()
-                                    && shard.hasTwoCopies()
-                                    && !isHoldingWrites()
-                                    && context.space().getGroupLevel() != SpaceLevel.FULL
-                                    && !current.primary().isLogFull());
+            current.writes().maintainShard(shard, () -> serving == current && mayLogMaintenance(current, shard));
         }
+    }
+
+    /** These entries pass no gate, so they stop once a move has appended its handoff. */
+    private boolean mayLogMaintenance(Serving current, ShardState shard) {
+        WriteGate gate = current.access().findGate(shard.getShardId());
+        return shard.getPhase() == ShardPhase.OWNED
+                && context.space().getGroupLevel() != SpaceLevel.FULL
+                && (gate == null || !gate.isSwitching())
+                && !shard.isSplitAppended()
+                && shard.hasTwoCopies()
+                && !isHoldingWrites()
+                && !current.primary().isLogFull();
     }
 
     private void queueWrite(StorageRequest call, long nowNanos) {
@@ -405,7 +407,7 @@ public final class RequestHandler {
                 && !call.getWriteRequest().isResolution()) {
             // The write would take an expired key for a live one. Without a follower, it could not commit either.
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
-        } else if (isLargeStepDue(call) && !largeWrites.beginStep(call)) {
+        } else if (lockWaiters.deferPrepare(call, shard) || (isLargeStepDue(call) && !largeWrites.beginStep(call))) {
             return;
         } else if (gate == null
                 || gate.admitCall(

@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.WriteRequest;
+import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Peer;
@@ -62,8 +63,11 @@ public final class StorageRequest {
     /** Whether the lock of a transaction has blocked the request. */
     boolean wasBlocked;
 
-    /** The sequence up to which a read must see the writes. Its first execution sets it, so no later lock can block it. */
+    /** The sequence up to which a read must see the writes. Its first execution sets it. */
     long requiredSequence = DataMessage.NO_SEQUENCE;
+
+    /** The group time by which a read judges deadlines, or 0. Its first result sets it, so later expirations cannot repeat it forever. */
+    long expiryMillis;
 
     /** The shard's {@link DataMessage.DataReply#transactionSequence} when the request was executed. */
     long transactionSequence;
@@ -136,6 +140,11 @@ public final class StorageRequest {
         return request.isFresh()
                 || request.tokenSequence() == DataMessage.NO_SEQUENCE
                 || FoldedSequences.isFolded(request.tokenSequence());
+    }
+
+    /** Returns whether {@code lock} was set after the writes that this read must see. */
+    boolean isOvertakenBy(KeyLock lock) {
+        return lock.prepareSequence() > requiredSequence;
     }
 
     /** Returns for how long the request has waited, starting the measurement on the first call. */

@@ -4,6 +4,7 @@ import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.disk.Disk;
 import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.NodeCapacity;
@@ -87,6 +88,7 @@ public final class SpaceGuard {
     private long previousAppendedBytes;
 
     private long appendBudgetBytes = Long.MAX_VALUE;
+    private long bytesAppendedWhileFull;
     private long blockedCopyBytes;
     private long blockedCopyNanos;
 
@@ -110,9 +112,25 @@ public final class SpaceGuard {
         return canAppendWrites;
     }
 
+    /**
+     * Returns whether {@code changes}, which delete expired keys, may be logged. In a full group they get a quarter of what a follower still
+     * appends, because transactions need the rest to release their locks. A sweep leaves half of that to the reads that meet such a key.
+     */
+    public boolean hasSpaceForExpiry(List<RowChange> changes, boolean isSweep) {
+        if (groupLevel != SpaceLevel.FULL) {
+            return true;
+        }
+        long byteCount = bytesAppendedWhileFull;
+        for (RowChange change : changes) {
+            byteCount += change.key().length + change.value().length;
+        }
+        return canAppendWrites && byteCount <= disk.getVolumeSpace().getMinAvailableBytes() / (isSweep ? 32 : 16);
+    }
+
     /** Counts a log entry, which takes its size once in the log and once in a store. A catch-up outruns the measurements. */
     public void recordAppend(int byteCount) {
         appendedBytes += byteCount;
+        bytesAppendedWhileFull += groupLevel == SpaceLevel.FULL ? byteCount : 0;
         appendBudgetBytes -= 2L * byteCount;
         canAppendWrites &= appendBudgetBytes >= 0;
     }
@@ -244,6 +262,7 @@ public final class SpaceGuard {
                     level,
                     peerLevels);
             groupLevel = newLevel;
+            bytesAppendedWhileFull = 0;
         }
     }
 }

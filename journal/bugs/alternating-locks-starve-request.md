@@ -1,0 +1,17 @@
+# A request for two keys starved while trades locked each in turn
+
+**Found by** an independent model tester of trades.
+
+**Symptom.** Beside four clients that traded a guild's gold and four that traded its items, a command on both keys got no reply in 15 s.
+
+**Cause.** It waited for one lock at a time, and the next prepare command locked the other key again meanwhile.
+
+**Fix.** Such a waiter reserves its slot against prepare commands that arrive later. Making those wait for the *waiter* would add a kind of wait that the deadlock rule does not see. They join the queue of the *lock* that blocks
+the waiter instead, so every wait still is for a lock, and a younger transaction with other locks yields as before. Only earlier arrivals count, so continuing reservations starve no prepare command.
+A lock whose intent is overdue has no reservations; otherwise a down home would block the slot's unlocked keys.
+
+A read that has to wait for a later lock reserves too. Only a primary can do that, so a follower refuses it at its second wait.
+
+**Cost.** While such a request waits, trades on other keys of its slot wait too, for one resolution or until the intent is overdue. Reserving only its keys would need a set of them for each waiter, and special cases for `ERASETAG` and `SCAN`.
+
+**Test.** `TradeStarvationTest`.
