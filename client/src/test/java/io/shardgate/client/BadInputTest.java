@@ -2,9 +2,11 @@ package io.shardgate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,5 +51,15 @@ class BadInputTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Commands.scanKeys("*", "0"))
                 .withMessageContaining("hash tag");
+    }
+
+    @Test
+    void commandWithMoreArgumentsThanARouterParsesIsRefused() {
+        byte[][] arguments = new byte[1 << 20][];
+        Arrays.fill(arguments, new byte[] {'k'});
+        arguments[0] = new byte[] {'D', 'E', 'L'};
+
+        assertThatThrownBy(() -> Command.createCommand(arguments, reply -> reply.readInteger()))
+                .hasMessageStartingWith("TOOLARGE request of 1048576 arguments");
     }
 }

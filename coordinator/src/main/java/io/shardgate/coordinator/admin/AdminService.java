@@ -49,6 +49,7 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -252,7 +253,10 @@ public final class AdminService {
             case AddPool add -> pools.addPool(add.pool());
             case BindPool bind -> pools.bindPool(requestId, bind);
             case AddGroup add -> topology.addGroup(add);
-            case RemoveGroup remove -> topology.removeGroup(remove);
+            case RemoveGroup remove -> {
+                Optional<String> reason = backups.awaitArchivedLog(requestId, remove.groupId());
+                yield reason.isPresent() ? new Pending(reason.get()) : topology.removeGroup(remove);
+            }
             case ReplaceNode replace
             when coordinators.isCoordinator(replace.oldNodeId()) ->
                 coordinators.replaceCoordinator(replace.oldNodeId(), replace.newNodeId());

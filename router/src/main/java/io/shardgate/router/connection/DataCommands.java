@@ -37,6 +37,9 @@ final class DataCommands {
     /** With more arguments in flight, the parts of one read would expire behind each other on the nodes. */
     private static final int MAX_IN_FLIGHT_ARGUMENT_COUNT = 100_000;
 
+    /** Covers the objects of a part's result. */
+    private static final int RESULT_OVERHEAD_BYTES = 96;
+
     /** Each part of {@code DBSIZE} reads all heads of a shard. */
     private static final int MAX_COUNTING_SHARD_COUNT = 8;
 
@@ -85,7 +88,10 @@ final class DataCommands {
 
     /** Returns the reply of {@code TOKENMERGE}. */
     byte[] mergeTokens(byte[][] arguments) {
-
+        if (arguments.length - 1 > Limits.MAX_MERGED_TOKEN_COUNT) {
+            throw new CommandException("TOOLARGE TOKENMERGE has " + (arguments.length - 1)
+                    + " tokens, and the limit is " + Limits.MAX_MERGED_TOKEN_COUNT + "; merge them in several steps");
+        }
         SessionToken merged = SessionToken.parseToken(arguments[1], router.getClusterId());
         for (int i = 2; i < arguments.length; i++) {
             merged = merged.mergeWith(SessionToken.parseToken(arguments[i], router.getClusterId()));
@@ -115,13 +121,14 @@ final class DataCommands {
                 session != null
                         && (session.isFresh()
                                 || slots.length == 0
-                                || (!pending.isWrite && hasOnlyRelatedEntries(session.token(), part))),
+                                || (!pending.isWrite && !session.token().allowsTokenRead(part.shardId()))),
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
                 collector.origin,
                 client.getClientHash(),
-                pending.deadlineNanos);
+                pending.deadlineNanos,
+                session == null ? null : session.token());
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH
@@ -140,12 +147,6 @@ final class DataCommands {
                 collector.addResult(partIndex, result);
             }
         });
-    }
-
-    /** A session's first read of a child is fresh. The entry of an ancestor is still sent, so that a lost one is refused. */
-    private boolean hasOnlyRelatedEntries(SessionToken token, ShardCommand part) {
-        return token.getSequence(part.shardId()) == NO_SEQUENCE
-                && part.findTokenSequence(token, router.getPools()) != NO_SEQUENCE;
     }
 
     private long computeFloor(int shardId, int[] slots) {
@@ -221,7 +222,7 @@ final class DataCommands {
                 keyIndex -> Objects.requireNonNull(partIndexesByShardId.get(pools.computeShardId(keys.get(keyIndex)))));
     }
 
-    /** Sends the parts of one command, and waits for them. After an error it sends no further part, and keeps no further reply. */
+    /** Sends the parts of one command, and waits for them. At most one part waits for credit. After an error it sends no further part, and keeps no further reply. */
     private final class ResultCollector {
         private final PendingCommand pending;
         private final List<ShardCommand> parts;
@@ -236,6 +237,7 @@ final class DataCommands {
         private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
+        private long retainedBytes;
         private @Nullable CallResult error;
 
         ResultCollector(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
@@ -259,7 +261,10 @@ final class DataCommands {
         }
 
         private boolean canSendPart() {
-            return error == null && sentCount < parts.size() && inFlightArgumentCount < MAX_IN_FLIGHT_ARGUMENT_COUNT;
+            return error == null
+                    && sentCount < parts.size()
+                    && inFlightArgumentCount < MAX_IN_FLIGHT_ARGUMENT_COUNT
+                    && !origin.credit().hasWaitingRequest();
         }
 
         private int countArguments(int partIndex) {
@@ -276,14 +281,16 @@ final class DataCommands {
                 results[partIndex] = result;
                 replyBytes += result.reply().length;
                 // Combining the parts copies them.
-                account.addBytes(2L * result.reply().length);
+                long resultBytes = 2L * result.reply().length + RESULT_OVERHEAD_BYTES;
+                retainedBytes += resultBytes;
+                account.addBytes(resultBytes);
             }
             inFlightArgumentCount -= countArguments(partIndex);
             if (inFlightArgumentCount > 0 || canSendPart()) {
                 sendNextParts();
                 return;
             }
-            account.addBytes(-2 * replyBytes);
+            account.addBytes(-retainedBytes);
             if (!pending.isWrite) {
                 pipeline.getCredit().recordReadReply((int) replyBytes);
             }

@@ -112,6 +112,10 @@ public final class RequestDispatcher {
         }
     }
 
+    public boolean isShardDown(int shardId) {
+        return outages.isShardDown(shardId);
+    }
+
     public void submitRequest(ShardRequest shardRequest, Consumer<CallResult> callback) {
         boolean isWrite = shardRequest.command().isWrite();
 
@@ -168,8 +172,16 @@ public final class RequestDispatcher {
     }
 
     private void awaitAdmission(RoutedRequest request) {
-        excessRequests.add(request);
+        if (excessRequests.add(request)) {
+            request.getOrigin().credit().addWaitingCount(1);
+        }
         request.getOrigin().credit().awaitAdmission(() -> retryExcessRequest(request, environment.getNanoTime()));
+    }
+
+    private void removeExcessRequest(RoutedRequest request) {
+        if (!excessRequests.isEmpty() && excessRequests.remove(request)) {
+            request.getOrigin().credit().addWaitingCount(-1);
+        }
     }
 
     /** Returns whether {@code request} no longer waits for admission. */
@@ -180,7 +192,7 @@ public final class RequestDispatcher {
         request.recordWait(nowNanos);
         CallResult error = findDueError(request, nowNanos);
         if (error != null) {
-            excessRequests.remove(request);
+            removeExcessRequest(request);
             deliverResult(request, error, nowNanos);
         }
         return error != null || (!request.isAwaitingCloseCheck() && tryAddRequest(request, nowNanos));
@@ -216,9 +228,7 @@ public final class RequestDispatcher {
         } else if (request.isOrdered && !reserveExpectedReply(request)) {
             return false;
         }
-        if (!excessRequests.isEmpty()) {
-            excessRequests.remove(request);
-        }
+        removeExcessRequest(request);
         requests.addRequest(request);
         if (request.isInSparseFlow && TrafficClass.INTERACTIVE.includesFlow(request.flowId)) {
             requestsSinceSparseRequest = 0;
@@ -517,15 +527,13 @@ public final class RequestDispatcher {
     }
 
     void completeRequest(RoutedRequest request, CallResult result, long nowNanos) {
-        if (request.isOrdered && result.status() == Status.TIMEOUT && request.mayBeApplied()) {
-            new WriteResolver(environment, settings, this, request).startResolution();
-        }
         removeRequest(request);
         request.transitionTo(State.COMPLETED);
         deliverResult(request, result, nowNanos);
     }
 
     private void removeRequest(RoutedRequest request) {
+        request.isOutcomeUnknown = request.mayBeApplied();
         request.stopWaiting();
         if (request.reservation.hasGroupBytes() && !excessRequests.isEmpty()) {
             excessRetryTask.deferRun();
@@ -543,6 +551,9 @@ public final class RequestDispatcher {
     }
 
     private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {
+        if (request.isOrdered && result.status() == Status.TIMEOUT && request.mayBeApplied()) {
+            new WriteResolver(environment, settings, this, request).startResolution();
+        }
         boolean isVote = request.isWrite && !request.hasEffect && result.status() == Status.EXECUTED;
         if (request.shardRequest.origin() != null && !isVote) {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);

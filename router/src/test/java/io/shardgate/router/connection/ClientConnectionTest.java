@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
@@ -119,8 +120,8 @@ class ClientConnectionTest {
         assertThat(firstClient.takeOutput()).isEmpty();
         environment.advanceMillis(200);
 
-        assertThat(firstClient.takeOutput()).matches("-CLUSTERDOWN .*\r\n\\+PONG\r\n");
-        assertThat(new RecordingClient(router).sendCommands("GET b", "PING")).matches("-CLUSTERDOWN .*\r\n\\+PONG\r\n");
+        assertThat(firstClient.takeOutput()).isEqualTo("-CLUSTERDOWN\r\n+PONG\r\n");
+        assertThat(new RecordingClient(router).sendCommands("GET b", "PING")).isEqualTo("-CLUSTERDOWN\r\n+PONG\r\n");
     }
 
     @Test
@@ -215,7 +216,7 @@ class ClientConnectionTest {
     void mergesTokensAndRefusesThoseOfAnotherCluster() {
         SessionToken first = EMPTY_TOKEN.raiseEntry(0, 4).raiseEntry(1, 9);
         assertThat(client.sendCommands("TOKENMERGE " + first + " " + EMPTY_TOKEN.raiseEntry(0, 6)))
-                .isEqualTo(encodeToken(EMPTY_TOKEN.raiseEntry(0, 6)));
+                .isEqualTo(encodeToken(EMPTY_TOKEN.raiseEntry(0, 6).raiseEntry(1, FoldedSequences.foldSequence(9))));
         assertThat(client.sendCommands("SESSION " + SessionToken.createEmpty(1) + " GET b"))
                 .startsWith("-BADTOKEN");
     }
