@@ -72,7 +72,7 @@ public final class CommandEngine {
         return executeRead(reader, arguments, context, Long.MAX_VALUE);
     }
 
-    /** The read must see the writes up to {@code requiredSequence}, so only the locks that those have set block it. */
+    /** The read must see the writes up to {@code requiredSequence}, so the locks that those have set block it. See {@link Keyspace#checkIgnoredLocks} for later ones. */
     public ReadResult executeRead(
             RecordReader reader, byte[][] arguments, ExecutionContext context, long requiredSequence) {
         DataCommand command;
@@ -90,6 +90,7 @@ public final class CommandEngine {
         keyspace.ignoreLocksAfter(requiredSequence);
         try {
             byte[] reply = execution.executeCommand(command);
+            keyspace.checkIgnoredLocks(command);
             return new ReadResult(
                     reply,
                     execution.getObservedSequence(),
@@ -200,6 +201,12 @@ public final class CommandEngine {
                 Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
                 if (lookup.storedRecord() != null) {
                     return answerDuplicate(lookup.storedRecord(), request);
+                }
+                if (!keyspace.getContext().hasTime() && CommandLevels.needsLevel4(command)) {
+                    // This follows the lookup and stores no record, so a retry gets its reply and a refused ID stays
+                    // unused.
+                    rows.rollBack(0);
+                    throw new CommandException(CommandLevels.UPGRADE_ERROR);
                 }
                 if (command.type() == CommandType.ERASETAG) {
                     reply = TagErasure.eraseTag(keyspace, command.arguments()[1]);
