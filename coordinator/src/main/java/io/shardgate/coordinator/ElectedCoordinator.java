@@ -124,7 +124,7 @@ final class ElectedCoordinator {
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         poolReplicator = new PoolReplicator(context, state);
         PoolCommands poolCommands = new PoolCommands(context, state, poolReplicator, scheduler);
-        backups = new BackupManager(context, state, stored.backup());
+        backups = new BackupManager(context, state, supervisors, stored.backup());
         restore = new ArchiveRestore(context, state, backups, clusterReplacer);
         statusBuilder = new StatusBuilder(
                 context,

@@ -8,11 +8,13 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupReport;
 import io.shardgate.core.message.BackupMessage.LogContent;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.simulator.archive.SimulatedArchive;
@@ -102,6 +104,17 @@ class BackupContinuityTest {
                 .containsAll(requests.stream()
                         .map(envelope -> ((UploadRequest) envelope.message()).uploadId())
                         .toList());
+    }
+
+    @Test
+    void primaryThatNoCoordinatorReachesIsReplaced() throws IOException {
+        Host primary = scenario.getPrimary(0);
+        scenario.network.dropMessages(Scenario.hasType(ControlMessage.class)
+                .or(Scenario.hasType(BackupMessage.class))
+                .and(Scenario.hasSender(primary).or(Scenario.hasReceiver(primary))));
+        scenario.submitDeposit();
+        backup.waitForRestorePoint();
+        assertThat(backup.readLastChain(0).sequence()).isEqualTo(scenario.getTokenSequence());
     }
 
     @Test

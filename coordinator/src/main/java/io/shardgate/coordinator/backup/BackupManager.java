@@ -1,6 +1,8 @@
 package io.shardgate.coordinator.backup;
 
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.coordinator.membership.GroupSupervisor;
+import io.shardgate.coordinator.membership.GroupSupervisors;
 import io.shardgate.coordinator.metadata.BackupRecord;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -65,6 +67,7 @@ public final class BackupManager {
 
     private final CoordinatorContext context;
     private final ClusterState state;
+    private final GroupSupervisors supervisors;
     private final Map<String, Creation> creationsByUrl = new HashMap<>();
     private BackupSettings settings = BackupSettings.NONE;
     private @Nullable Activity activity;
@@ -72,7 +75,9 @@ public final class BackupManager {
     /** The archive of the cluster whose directories this one was restored from, until the first start or stop; or empty. */
     private String originalUrl = "";
 
-    public BackupManager(CoordinatorContext context, ClusterState state, BackupSettings stored) {
+    public BackupManager(
+            CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, BackupSettings stored) {
+        this.supervisors = supervisors;
         this.context = context;
         this.state = state;
         if (stored.clusterId() == state.getClusterId()) {
@@ -264,7 +269,20 @@ public final class BackupManager {
             group.listNodes(Node::isActive).forEach(member -> member.sendMessage(notice));
         }
         if (activity != null) {
-            activity.context.scheduleTask(NOTICE_INTERVAL_MILLIS, this::sendNotices);
+            activity.context.scheduleTask(NOTICE_INTERVAL_MILLIS, () -> {
+                sendNotices();
+                replaceUnreachablePrimaries();
+            });
+        }
+    }
+
+    /** A primary that has lost only its link to the coordinators keeps taking writes, and answers no cut. */
+    private void replaceUnreachablePrimaries() {
+        if (isLate()) {
+            state.getGroups().values().stream()
+                    .map(supervisors::getSupervisor)
+                    .filter(GroupSupervisor::isPrimaryHeardOnlyByFollowers)
+                    .forEach(supervisor -> supervisor.replaceSlowPrimary("the backup cannot reach the primary"));
         }
     }
 }
