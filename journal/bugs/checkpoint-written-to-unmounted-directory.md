@@ -9,7 +9,7 @@ the coordinator continued its chains in whatever directory it found.
 **Fix.** No write creates the cluster's directory. A running backup never writes the marker. A member uploads only beside the coordinator's last point, and
 the coordinator writes a point only after that one, or reads the archive again. A marker check after each write was rejected: it misses a quick remount.
 
-**Cost.** One listing for each upload and each point. `UploadRequest` has an optional field.
+**Cost.** One read for each upload, and one listing for each point. `UploadRequest` has an optional field.
 
 **Test.** `ArchiveIntegrityTest.openArchiveWritesNothingToAnEmptyMountPoint`; in `BackupContinuityTest`, `repeatedStartWritesNoMarker`,
 `memberUploadsOnlyBesideTheLastPoint` and `archiveThatReturnsToAnEarlierStateGetsRestorablePoints`.

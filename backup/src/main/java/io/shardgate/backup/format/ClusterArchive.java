@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of one cluster in an object store. A read returns what was written under that name, or throws an IOException
@@ -72,7 +73,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     }
 
     public boolean hasPoint(PointName name) throws IOException {
-        return listPoints(name.number()).contains(name);
+        return findObject(POINT_DIRECTORY + "/" + name.formatName()) != null;
     }
 
     public void writePoint(PointName name, RestorePoint point) throws IOException {
@@ -189,10 +190,17 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
                         .array()));
     }
 
-    private byte[] readObject(String path) throws IOException {
+    private byte @Nullable [] findObject(String path) throws IOException {
         byte[] object = store.findObject(formatName(path));
         if (object == null) {
             requireMarker("the archive");
+        }
+        return object;
+    }
+
+    private byte[] readObject(String path) throws IOException {
+        byte[] object = findObject(path);
+        if (object == null) {
             throw createMissingException(path);
         }
         byte[] content = decodeEnvelope(formatName(path), object);
