@@ -6,7 +6,13 @@ import signal
 from pathlib import Path
 
 from .cluster import ARCHIVE_DIRECTORY, Cluster, wait_until
-from .content import HASH_TAGS, SIBLING_HASH_TAG, Content, create_text, encode_transaction
+from .content import (
+    HASH_TAGS,
+    SIBLING_HASH_TAG,
+    Content,
+    create_text,
+    encode_transaction,
+)
 
 START_MOVE = "move --shard 0 --to-group 1 --no-wait"
 IDLE_FLUSH_SECONDS = 45
