@@ -6,6 +6,7 @@ import io.shardgate.core.file.FileEnvelope;
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -37,6 +38,7 @@ final class BlockBackups implements AutoCloseable {
     private final SegmentIo io;
     private final Path path;
     private final ByteBuffer buffer = DirectIo.allocateBuffer(Arena.ofAuto(), SLOT_BYTES);
+    private final int[] usedBytesBySlot = {SLOT_BYTES, SLOT_BYTES};
     private @Nullable FileChannel channel;
     private int nextSlot;
 
@@ -81,7 +83,12 @@ final class BlockBackups implements AutoCloseable {
                 .put(backup.bytes())
                 .array());
         buffer.clear().putInt(encoded.length).put(encoded);
-        buffer.limit((int) DirectIo.alignUp(buffer.position())).rewind();
+        // Zeros replace the rest of every earlier copy, which may hold values that have been erased since.
+        int usedBytes = (int) DirectIo.alignUp(buffer.position());
+        buffer.limit(Math.max(usedBytes, usedBytesBySlot[nextSlot]));
+        MemorySegment.ofBuffer(buffer).fill((byte) 0);
+        usedBytesBySlot[nextSlot] = usedBytes;
+        buffer.rewind();
         io.writeBlocks(getChannel(), buffer, (long) nextSlot * SLOT_BYTES);
         nextSlot = (nextSlot + 1) % SLOT_COUNT;
         if (!io.isDirect()) {
