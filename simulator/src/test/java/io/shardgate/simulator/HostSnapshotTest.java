@@ -1,0 +1,87 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.ContinuitySnapshot;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Hosts return from snapshots that precede an acknowledged write. A fresh read must fail or return that write. */
+class HostSnapshotTest {
+    private final Scenario scenario = new Scenario(1, 1);
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost follower = scenario.getSyncFollower(0);
+    private final StorageHost otherFollower = scenario.getAsyncFollower(0);
+
+    @BeforeEach
+    void writeFirstValue() {
+        // These checkers would report a loss before the read does.
+        scenario.network.removeObserver(scenario.checkers.replication());
+        scenario.network.removeObserver(scenario.checkers.shards());
+        writeValue("first");
+        scenario.runForMillis(1_000);
+    }
+
+    @Test
+    @ExpectedFailure("a fresh read after the last write was acknowledged")
+    void oldDiskAndEmptyDiskBesideOldMetadataLoseNoWrite() {
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        DiskImage oldImage = follower.getImage().createCopy();
+        Fault partition = scenario.network.dropMessages(Scenario.hasSender(primary).or(Scenario.hasReceiver(primary)));
+        scenario.awaitFailover(primary);
+        writeValue("last");
+
+        List<Host> failedHosts = scenario.cluster.getHosts().stream().filter(host -> !host.equals(primary)).toList();
+        failedHosts.forEach(Host::cutPower);
+        scenario.runForMillis(5_000);
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        follower.replaceImage(oldImage);
+        otherFollower.replaceImage(new DiskImage());
+        failedHosts.forEach(Host::startProcess);
+        partition.endFault();
+
+        assertLastWriteIsNotLost();
+    }
+
+    @Test
+    @ExpectedFailure("a fresh read after the last write was acknowledged")
+    void snapshotThatIncludesTheContinuityVolumeLosesNoWrite() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PERMANENT);
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        DiskImage oldImage = follower.getImage().createCopy();
+        ContinuitySnapshot oldRecords = new ContinuitySnapshot(follower);
+        List<Fault> faults = List.of(scenario.cutFromCoordinators(primary), scenario.cutFromCoordinators(follower));
+        writeValue("last");
+
+        List<Host> failedHosts = List.of(scenario.router, primary, follower);
+        failedHosts.forEach(Host::killProcess);
+        faults.forEach(Fault::endFault);
+        follower.replaceImage(oldImage);
+        oldRecords.restoreRecords();
+        List.of(scenario.router, follower, otherFollower).forEach(Host::startProcess);
+
+        assertLastWriteIsNotLost();
+    }
+
+    private void writeValue(String value) {
+        scenario.retryUntilSuccess(callback -> callback.accept(scenario.runCommand("SET", "sword", value)));
+    }
+
+    private void assertLastWriteIsNotLost() {
+        scenario.runForMillis(30_000);
+        Reply reply = scenario.runCommand("GET", "sword");
+        if (!reply.isError()) {
+            assertThat(reply).as("a fresh read after the last write was acknowledged").hasToString("last");
+        }
+    }
+}
