@@ -18,8 +18,10 @@ class DistantParticipantTest {
     @ExpectedFailure("TRYAGAIN")
     void tradeOfThreePlayersCommitsThroughCallsIfOneRoundTripTakes700Milliseconds() {
         List<Host> distantHosts = List.copyOf(scenario.cluster.getGroupHosts(2));
-        scenario.network.delayLinks((sender, receiver) -> (sender.equals(scenario.router) && distantHosts.contains(receiver))
-                || (receiver.equals(scenario.router) && distantHosts.contains(sender)), 350 * Durations.MILLISECOND);
+        scenario.network.delayLinks(
+                (sender, receiver) -> (sender.equals(scenario.router) && distantHosts.contains(receiver))
+                        || (receiver.equals(scenario.router) && distantHosts.contains(sender)),
+                350 * Durations.MILLISECOND);
         RouterConnection connection = new RouterConnection(scenario.router);
         connection.sendCommand(List.of("MULTIPLEX", "TRANSACTIONS"), _ -> {});
         assertThat(repeatCall(connection, "write SET a 0")).hasToString("OK");
@@ -33,7 +35,8 @@ class DistantParticipantTest {
     private Reply repeatCall(RouterConnection connection, String requestIdAndCommand) {
         List<String> call = List.of(("CALL 1 -1 0 " + requestIdAndCommand).split(" ", -1));
         for (int callCount = 1; ; callCount++) {
-            Reply result = scenario.<Reply>awaitResult(callback -> connection.sendCommand(call, callback)).getElement(2);
+            Reply result = scenario.<Reply>awaitResult(callback -> connection.sendCommand(call, callback))
+                    .getElement(2);
             if (!result.isError() || callCount == 20) {
                 return result;
             }

@@ -25,16 +25,20 @@ class FullFollowerReadTest {
         fullFollower.setReserveBytes(VOLUME_BYTES / 16);
         fullFollower.setForeignBytes(VOLUME_BYTES - fullFollower.getImage().getUsedBytes());
         for (int index = 0; index < 200; index++) {
-            assertThat(scenario.runCommand("SET", "busy-" + index, "x".repeat(4_000))).hasToString("OK");
+            assertThat(scenario.runCommand("SET", "busy-" + index, "x".repeat(4_000)))
+                    .hasToString("OK");
         }
         scenario.runForMillis(1_000);
         long lastIndex = follower.getStatus().lastIndex();
-        RouterConnection.sendSingleCommand(scenario.cluster.getRouters().getLast(), List.of("SET", "busy", "1"), _ -> {});
+        RouterConnection.sendSingleCommand(
+                scenario.cluster.getRouters().getLast(), List.of("SET", "busy", "1"), _ -> {});
         scenario.runUntil(() -> follower.getStatus().lastIndex() > lastIndex);
 
         primary.killProcess();
         scenario.runForMillis(20_000);
 
-        assertThat(scenario.runCommand("GET", "idle")).as("a fresh read of a key that both running members have").hasToString("sword");
+        assertThat(scenario.runCommand("GET", "idle"))
+                .as("a fresh read of a key that both running members have")
+                .hasToString("sword");
     }
 }

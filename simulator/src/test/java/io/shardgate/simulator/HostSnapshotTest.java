@@ -36,11 +36,14 @@ class HostSnapshotTest {
     void oldDiskAndEmptyDiskBesideOldMetadataLoseNoWrite() {
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
         DiskImage oldImage = follower.getImage().createCopy();
-        Fault partition = scenario.network.dropMessages(Scenario.hasSender(primary).or(Scenario.hasReceiver(primary)));
+        Fault partition =
+                scenario.network.dropMessages(Scenario.hasSender(primary).or(Scenario.hasReceiver(primary)));
         scenario.awaitFailover(primary);
         writeValue("last");
 
-        List<Host> failedHosts = scenario.cluster.getHosts().stream().filter(host -> !host.equals(primary)).toList();
+        List<Host> failedHosts = scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(primary))
+                .toList();
         failedHosts.forEach(Host::cutPower);
         scenario.runForMillis(5_000);
         scenario.cluster.getMetadata().restoreContents(oldMetadata);
@@ -81,7 +84,9 @@ class HostSnapshotTest {
         scenario.runForMillis(30_000);
         Reply reply = scenario.runCommand("GET", "sword");
         if (!reply.isError()) {
-            assertThat(reply).as("a fresh read after the last write was acknowledged").hasToString("last");
+            assertThat(reply)
+                    .as("a fresh read after the last write was acknowledged")
+                    .hasToString("last");
         }
     }
 }

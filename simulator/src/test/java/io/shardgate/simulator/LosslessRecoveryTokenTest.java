@@ -14,8 +14,22 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
     @Test
     @ExpectedFailure("BADTOKEN")
     void tokenWithATradeOnOtherShardsStaysValid() {
-        String token = scenario.runCommand("SESSION", incrementCounter(), "REQID", "trade", "TXN", "3", "SET", "d", "1", "3", "SET", "a", "1")
-                .getElement(0).getText();
+        String token = scenario.runCommand(
+                        "SESSION",
+                        incrementCounter(),
+                        "REQID",
+                        "trade",
+                        "TXN",
+                        "3",
+                        "SET",
+                        "d",
+                        "1",
+                        "3",
+                        "SET",
+                        "a",
+                        "1")
+                .getElement(0)
+                .getText();
         scenario.runForMillis(2_000);
 
         recoverFrom(scenario.getAsyncFollower(0), () -> {});

@@ -59,7 +59,8 @@ class PartialConnectivityTest {
     /** Replaces the transport's StallReporter, which the simulator does not run. */
     private void sendKeepAlives(SimulatedProcess process) {
         for (Host coordinator : scenario.cluster.getCoordinators()) {
-            process.getCoordinatorPeer(coordinator.getAddress()).sendMessage(new StallReport(process.getNodeId(), false, false));
+            process.getCoordinatorPeer(coordinator.getAddress())
+                    .sendMessage(new StallReport(process.getNodeId(), false, false));
         }
         process.scheduleTask(5 * Durations.SECOND, () -> sendKeepAlives(process));
     }
@@ -72,9 +73,14 @@ class PartialConnectivityTest {
     /** Every router keeps sending writes, because it reports only a primary that leaves requests unanswered. */
     private void assertWriteSucceeds() {
         for (int second = 0; second < 30; second++) {
-            scenario.cluster.getRouters().forEach(router -> RouterConnection.sendSingleCommand(router, List.of("SET", "load", "1"), _ -> {}));
+            scenario.cluster
+                    .getRouters()
+                    .forEach(
+                            router -> RouterConnection.sendSingleCommand(router, List.of("SET", "load", "1"), _ -> {}));
             scenario.runForMillis(1_000);
         }
-        assertThat(scenario.runCommand("SET", "sword", "bought")).as(WRITE_DESCRIPTION).hasToString("OK");
+        assertThat(scenario.runCommand("SET", "sword", "bought"))
+                .as(WRITE_DESCRIPTION)
+                .hasToString("OK");
     }
 }

@@ -34,7 +34,9 @@ class ReportedReadinessTest {
         DamageScenario damage = new DamageScenario(scenario);
         scenario.submitDeposit();
         List<StorageHost> members = scenario.cluster.getGroupHosts(0);
-        List<Fault> repairHolds = members.stream().map(host -> damage.damageShardAndHoldRepair(host, 0)).toList();
+        List<Fault> repairHolds = members.stream()
+                .map(host -> damage.damageShardAndHoldRepair(host, 0))
+                .toList();
         repairHolds.forEach(Fault::endFault);
         scenario.runForMillis(30_000);
         assertThat(members).allMatch(host -> DamageScenario.isDamaged(host, 0));
@@ -48,7 +50,8 @@ class ReportedReadinessTest {
         StorageHost spare = scenario.cluster.addStorageHost(0);
         spare.startProcess();
         scenario.runForMillis(30_000);
-        assertThat(scenario.cluster.fetchStatus().nodes()).anyMatch(node -> node.nodeId().equals(spare.getNodeId()) && node.isRunning());
+        assertThat(scenario.cluster.fetchStatus().nodes())
+                .anyMatch(node -> node.nodeId().equals(spare.getNodeId()) && node.isRunning());
 
         assertThat(spare.isReady()).as("the readiness of a registered spare").isTrue();
     }

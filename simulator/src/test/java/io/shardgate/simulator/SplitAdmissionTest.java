@@ -51,10 +51,13 @@ class SplitAdmissionTest extends SplitFixture {
         scenario.runForMillis(10_000);
         assertThat(scenario.cluster.fetchStatus().problems()).isEmpty();
 
-        AdminResult result = scenario.awaitResult(callback -> scenario.cluster.getAdmin()
+        AdminResult result = scenario.awaitResult(callback -> scenario.cluster
+                .getAdmin()
                 .sendCommand(new AdminCommand.SplitShard(0), 30 * Durations.SECOND, callback));
 
-        assertThat(result.toString()).as("the result of a split that would use the margin of free space").contains("free disk space");
+        assertThat(result.toString())
+                .as("the result of a split that would use the margin of free space")
+                .contains("free disk space");
         assertThat(fetchShardIds()).containsExactly(0);
     }
 }

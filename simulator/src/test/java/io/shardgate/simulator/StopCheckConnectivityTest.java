@@ -33,7 +33,8 @@ class StopCheckConnectivityTest {
     @Test
     @ExpectedFailure(CHECK_DESCRIPTION)
     void stopIsRefusedWhileTheCertificateOfAFollowerHasExpired() {
-        sendCertificateReports(new CertificateReport(follower.getNodeId(), "CN=storage", Host.START_WALL_CLOCK_MILLIS - 1));
+        sendCertificateReports(
+                new CertificateReport(follower.getNodeId(), "CN=storage", Host.START_WALL_CLOCK_MILLIS - 1));
         new DamageScenario(scenario).waitForProblem("expired at");
 
         assertStopIsRefused();
@@ -42,13 +43,16 @@ class StopCheckConnectivityTest {
     /** Replaces the server's CertificateReporter, which the simulator does not run. */
     private void sendCertificateReports(CertificateReport report) {
         SimulatedProcess process = follower.getProcess();
-        scenario.cluster.getCoordinators().forEach(host -> process.getCoordinatorPeer(host.getAddress()).sendMessage(report));
+        scenario.cluster
+                .getCoordinators()
+                .forEach(host -> process.getCoordinatorPeer(host.getAddress()).sendMessage(report));
         process.scheduleTask(Durations.SECOND, () -> sendCertificateReports(report));
     }
 
     private void assertStopIsRefused() {
         scenario.runForMillis(15_000);
-        AdminResult result = scenario.awaitResult(callback -> scenario.cluster.getAdmin()
+        AdminResult result = scenario.awaitResult(callback -> scenario.cluster
+                .getAdmin()
                 .sendCommand(new AdminCommand.CheckStop(primary.getNodeId()), 10 * Durations.SECOND, callback));
         assertThat(result).as(CHECK_DESCRIPTION).isNotInstanceOf(AdminResult.Done.class);
     }

@@ -76,7 +76,9 @@ class UnattendedResumeTest {
         otherFollower.killProcess();
         scenario.runForMillis(5_000);
         assertThat(primary.getStatus().excludedPosition()).isNotNegative();
-        List<Host> rebooted = scenario.cluster.getHosts().stream().filter(host -> !host.equals(otherFollower)).toList();
+        List<Host> rebooted = scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(otherFollower))
+                .toList();
         rebooted.forEach(Host::cutPower);
 
         startBeforeElection(rebooted);
