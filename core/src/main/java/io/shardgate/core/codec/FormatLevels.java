@@ -42,6 +42,9 @@ public final class FormatLevels {
     /** The first level whose coordinators know the commands {@code shard resolve} and {@code cluster restore}. */
     public static final int EXPLICIT_REPAIRS = 4;
 
+    /** The first level at which the log entry of a write has its time. */
+    public static final int WRITE_TIMES = 5;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

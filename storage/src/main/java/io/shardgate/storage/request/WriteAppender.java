@@ -1,26 +1,34 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.runtime.SpaceGuard;
 import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Appends the shard writes that a primary creates to its log and to their replicas. */
-record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space) {
+record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space, MemberData data, ExpiryClock clock) {
     void logChanges(ShardState shard, List<RowChange> changes) {
         if (shard.isSplitAppended()) {
             throw new IllegalStateException("a write of shardId=" + shard.getShardId() + " would follow its Split");
         }
         ShardReplica replica = shard.getReplica();
         ShardWrite write = new ShardWrite(shard.getShardId(), replica.getAppendedSequence() + 1, changes);
-        logWrite(replica, write, write.encodePayload());
+        logWrite(replica, write, null);
     }
 
-    void logWrite(ShardReplica replica, ShardWrite write, byte[] payload) {
+    /** {@code workerPayload} is an encoding of {@code write} from a worker thread, which may be of an earlier sequence. */
+    void logWrite(ShardReplica replica, ShardWrite write, byte @Nullable [] workerPayload) {
+        long timeMillis = computeWriteTime();
+        byte[] payload = workerPayload == null
+                ? write.encodePayload(timeMillis)
+                : write.updatePayload(workerPayload, timeMillis);
         replica.appendWrite(write, primary.appendEntry(payload));
         metrics.byteCounter().accept(payload.length);
         space.recordAppend(payload.length);
@@ -30,5 +38,12 @@ record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space) {
                 metrics.countRequestRecord(change);
             }
         }
+    }
+
+    /** No single wrong clock changes this time, so a primary without a second clock logs none. */
+    private long computeWriteTime() {
+        return data.state().getFormatLevel() >= FormatLevels.WRITE_TIMES && clock.getExpiryMillis() != 0
+                ? clock.computeDeadlineBase(0)
+                : ShardWrite.NO_TIME;
     }
 }

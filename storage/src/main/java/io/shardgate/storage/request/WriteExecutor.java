@@ -44,8 +44,8 @@ final class WriteExecutor {
         this.context = context;
         this.data = data;
         this.pendingReplies = pendingReplies;
-        appender = new WriteAppender(primary, context.metrics(), context.node().space());
         expiryClock = new ExpiryClock(primary.getGroupClock(), data.state());
+        appender = new WriteAppender(primary, context.metrics(), context.node().space(), data, expiryClock);
         clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
         sweeper = new ExpirySweeper(context, data, appender, expiryClock);
         trims = new TrimScheduler(context, data, appender);
@@ -160,10 +160,7 @@ final class WriteExecutor {
                 return;
             }
             ShardWrite write = new ShardWrite(shard.getShardId(), result.sequence(), result.changes());
-            if (workerPayload != null) {
-                write.updatePayload(workerPayload);
-            }
-            appender.logWrite(shard.getReplica(), write, workerPayload != null ? workerPayload : write.encodePayload());
+            appender.logWrite(shard.getReplica(), write, workerPayload);
             shard.countWrite();
             context.metrics().writeCounter().accept(1);
         } else if (result.isDuplicate()) {

@@ -210,7 +210,10 @@ final class WriteOperation {
         WriteResult outcome = context.engine().speculateWrite(view, request, time);
         List<RowChange> changes = outcome == null ? List.of() : outcome.changes();
         return new SpeculativeResult(
-                view, outcome, new ShardWrite(call.getShardId(), view.getSequence() + 1, changes).encodePayload());
+                view,
+                outcome,
+                new ShardWrite(call.getShardId(), view.getSequence() + 1, changes)
+                        .encodePayload(ShardWrite.PENDING_TIME));
     }
 
     /** {@code outcome} is null if the write has exceeded its size class, or met damage, for which the dispatcher refuses it. */
