@@ -27,7 +27,7 @@ class Format1CostTest {
     private final CommandEngine engine = new CommandEngine(3_600_000);
     private final Format1Rows format1Rows = new Format1Rows();
 
-    private static final class Shard implements RecordReader {
+    static final class Shard implements RecordReader {
         final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
         long sequence = 1_000_000;
         int scannedRowCount;

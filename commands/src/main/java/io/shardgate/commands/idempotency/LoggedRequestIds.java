@@ -12,8 +12,8 @@ import java.util.TreeSet;
 public final class LoggedRequestIds {
     private LoggedRequestIds() {}
 
-    /** An entry has several IDs if a router has combined pipelined writes of one slot. */
-    public static List<byte[]> listRequestIds(List<RowChange> changes) {
+    /** An entry has several IDs if a router has combined pipelined writes of one slot. An erasure also rewrites the records of earlier sequences. */
+    public static List<byte[]> listRequestIds(long sequence, List<RowChange> changes) {
         SortedSet<byte[]> requestIds = new TreeSet<>(Arrays::compareUnsigned);
         long timeBits = 0;
         for (RowChange change : changes) {
@@ -23,7 +23,9 @@ public final class LoggedRequestIds {
                 continue;
             }
             if (key[0] == RowTables.PERMANENT_REQUESTS) {
-                requestIds.add(Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+                if (RequestRecord.decodeRow(key, change.value()).sequence() == sequence) {
+                    requestIds.add(Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+                }
             } else if (key[0] == RowTables.EXPIRING_REQUESTS) {
                 timeBits = input.getLong() >>> Uuid.TIME_SHIFT << Uuid.TIME_SHIFT;
             } else if (key[0] == RowTables.ANNOTATIONS) {

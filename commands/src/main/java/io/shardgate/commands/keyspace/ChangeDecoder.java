@@ -4,6 +4,7 @@ import io.shardgate.core.row.Field;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowNumbers;
 import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -48,15 +49,20 @@ public final class ChangeDecoder {
     public List<KeyChange> decodeEntry(long sequence, List<RowChange> changes) {
         NavigableMap<byte[], ChangedKey> keys = new TreeMap<>(Arrays::compareUnsigned);
         List<RowChange> pageChanges = new ArrayList<>();
+        List<byte[]> formerFieldKeys = new ArrayList<>();
+        List<RowChange> discards = changes.stream()
+                .filter(change -> change.kind() == RowChange.Kind.DISCARD_RANGE)
+                .toList();
         for (RowChange change : changes) {
             boolean hasValue = change.kind() != RowChange.Kind.DELETE && change.kind() != RowChange.Kind.DISCARD_RANGE;
             if (change.key()[0] == RowTables.HEADS
                     && change.kind() != RowChange.Kind.DISCARD_RANGE
                     && !KeyLock.isLockChange(change)) {
-                applyHeadChange(
-                        keys.computeIfAbsent(RowKeys.copyKeyName(change.key()), _ -> new ChangedKey()),
-                        change,
-                        pageChanges);
+                ChangedKey changed = keys.computeIfAbsent(RowKeys.copyKeyName(change.key()), _ -> new ChangedKey());
+                addFormerDeletions(changed, formerFieldKeys, discards);
+                applyHeadChange(changed, change, pageChanges);
+            } else if (change.key()[0] == RowTables.FORMAT_1_FIELDS && change.kind() == RowChange.Kind.DELETE) {
+                formerFieldKeys.add(change.key());
             } else if (change.key()[0] == RowTables.PAGES && hasValue) {
                 pageChanges.add(change);
             } else if (change.key()[0] == RowTables.CHUNKS && hasValue) {
@@ -73,6 +79,31 @@ public final class ChangeDecoder {
         });
         changes.forEach(change -> releaseChunks(change, !keys.isEmpty()));
         return results;
+    }
+
+    /**
+     * A step deletes the rows of format 1 before it changes the pages, which set a replaced field again, and then the head. The entry
+     * lacks that head if a later step has replaced the key, but then it discards those rows too.
+     */
+    private static void addFormerDeletions(ChangedKey changed, List<byte[]> fieldKeys, List<RowChange> discards) {
+        for (byte[] fieldKey : fieldKeys) {
+            if (discards.stream().noneMatch(range -> isInRange(fieldKey, range))) {
+                byte[] name = copyFormerFieldName(fieldKey);
+                changed.fields.put(name, Field.createDeletion(name));
+            }
+        }
+        fieldKeys.clear();
+    }
+
+    private static boolean isInRange(byte[] key, RowChange range) {
+        return Arrays.compareUnsigned(range.key(), key) <= 0 && Arrays.compareUnsigned(key, range.value()) < 0;
+    }
+
+    /** The name follows the table, the object ID's sequence and index, and the field's position. */
+    private static byte[] copyFormerFieldName(byte[] fieldKey) {
+        ByteBuffer input = ByteBuffer.wrap(fieldKey).position(1 + Long.BYTES);
+        long _ = RowNumbers.readNumber(input);
+        return Arrays.copyOfRange(fieldKey, input.position() + Integer.BYTES, fieldKey.length);
     }
 
     /** The changes of a hash's pages precede the change of its head, which names their object. */
