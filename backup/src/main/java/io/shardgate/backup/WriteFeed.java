@@ -11,9 +11,11 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Reads an archive's writes point by point, and each shard's in order. It announces every range that it cannot deliver. */
 public final class WriteFeed {
@@ -22,7 +24,14 @@ public final class WriteFeed {
     private final ClusterArchive archive;
     private final Listener listener;
     private final Map<Integer, Long> deliveredSequences = new HashMap<>();
+
+    /** The highest delivered sequence of each split shard's descendants. */
+    private final Map<Integer, Long> descendantSequences = new HashMap<>();
+
+    private final Set<Loss> announcedLosses = new HashSet<>();
     private final Map<Integer, List<SegmentName>> listedSegments = new HashMap<>();
+
+    private record Loss(int shardId, SequenceRange range) {}
 
     /** Receives the events of the shard of {@code chain}. The last writes of a split shard reach each child, and may be of any of its slots. */
     public interface Listener {
@@ -35,20 +44,31 @@ public final class WriteFeed {
 
     /** Begins after the writes of {@code basePoint}. */
     public WriteFeed(ClusterArchive archive, RestorePoint basePoint, Listener listener) {
+        this(archive, List.of(basePoint), listener);
+    }
+
+    /** Begins after the writes that each of {@code basePoints} has. */
+    public WriteFeed(ClusterArchive archive, List<RestorePoint> basePoints, Listener listener) {
         this.archive = archive;
         this.listener = listener;
-        basePoint.shards().forEach(chain -> deliveredSequences.put(chain.shardId(), chain.sequence()));
+        for (ShardChain chain : basePoints.getFirst().shards()) {
+            long sequence = chain.sequence();
+            for (RestorePoint otherPoint : basePoints.subList(1, basePoints.size())) {
+                sequence = Math.min(sequence, findLowestSequence(otherPoint, chain.shardId()));
+            }
+            setDeliveredSequence(chain.shardId(), sequence);
+        }
     }
 
     /** Skips what a feed had delivered when it was at {@code sequence} of {@code shardId} in {@code point}. */
     public void skipWrites(RestorePoint point, int shardId, long sequence) {
         point.shards().stream()
                 .filter(chain -> chain.shardId() < shardId)
-                .forEach(chain -> deliveredSequences.put(chain.shardId(), chain.sequence()));
-        deliveredSequences.put(shardId, sequence);
+                .forEach(chain -> setDeliveredSequence(chain.shardId(), chain.sequence()));
+        setDeliveredSequence(shardId, sequence);
     }
 
-    /** Delivers the writes that {@code chain}, which is one of {@code point}, adds to the delivered ones. */
+    /** Delivers the writes that {@code chain}, which is one of {@code point}, adds to the delivered ones. A failed call may be repeated. */
     public void readChain(PointName point, ShardChain chain) throws IOException {
         long deliveredSequence = getDeliveredSequence(chain.shardId());
         if (deliveredSequence >= chain.sequence()) {
@@ -56,30 +76,67 @@ public final class WriteFeed {
         }
         for (SequenceRange range : chain.lostRanges()) {
             if (range.firstRefused() <= deliveredSequence && deliveredSequence <= range.last()) {
-                listener.handleGap(point, chain.shardId(), range.firstRefused() - 1, deliveredSequence, true);
+                announceLoss(point, chain.shardId(), range, deliveredSequence);
             }
         }
         ChainReader reader = new ChainReader(archive, chain);
         for (ChainReader.SegmentSlice slice : findSlices(point, reader, chain.findKeptSequence(deliveredSequence))) {
             for (ArchivedWrite write : reader.readSlice(slice)) {
-                listener.handleWrite(
-                        point,
-                        chain,
-                        new ArchivedWrite(
-                                write.sequence(), Math.min(write.timeMillis(), point.timeMillis()), write.payload()));
+                listener.handleWrite(point, chain, write);
+                setDeliveredSequence(chain.shardId(), write.sequence());
             }
         }
-        deliveredSequences.put(chain.shardId(), chain.sequence());
+        setDeliveredSequence(chain.shardId(), chain.sequence());
     }
 
-    /** A child continues its ancestor, and a parent its children if a forced recovery has undone their split. */
-    private long getDeliveredSequence(int shardId) {
-        return IntStream.concat(
-                        ShardIds.streamPath(shardId),
-                        ShardIds.listChildIds(shardId).stream().mapToInt(Integer::intValue))
+    /** A child continues its ancestor, and a parent its descendants if a forced recovery has undone their splits. */
+    public long getDeliveredSequence(int shardId) {
+        return ShardIds.streamPath(shardId)
                 .mapToLong(id -> deliveredSequences.getOrDefault(id, 0L))
-                .max()
-                .orElseThrow();
+                .reduce(descendantSequences.getOrDefault(shardId, 0L), Math::max);
+    }
+
+    private void setDeliveredSequence(int shardId, long sequence) {
+        deliveredSequences.put(shardId, sequence);
+        for (int id = ShardIds.getParentId(shardId); id != ShardIds.NO_SHARD; id = ShardIds.getParentId(id)) {
+            descendantSequences.merge(id, sequence, Math::max);
+        }
+    }
+
+    private static long findLowestSequence(RestorePoint point, int shardId) {
+        return point.shards().stream()
+                .filter(chain -> ShardIds.haveCommonSlots(chain.shardId(), shardId))
+                .mapToLong(ShardChain::sequence)
+                .min()
+                .orElse(0);
+    }
+
+    /** Announces {@code range} for each shard under which a feed may have delivered one of its writes. */
+    private void announceLoss(PointName point, int shardId, SequenceRange range, long deliveredSequence)
+            throws IOException {
+        Map<Integer, Long> lastSequences = new TreeMap<>(deliveredSequences);
+        lastSequences.keySet().removeIf(id -> !ShardIds.haveCommonSlots(id, shardId));
+        // A feed that was resumed after a split knows the ancestor's end only from its segments.
+        for (int ancestorId : ShardIds.streamPath(shardId).skip(1).toArray()) {
+            if (!lastSequences.containsKey(ancestorId)) {
+                archive.listSegments(ancestorId, range.firstRefused() - 1).stream()
+                        .filter(segment -> segment.previousSequence() < deliveredSequence)
+                        .forEach(segment -> lastSequences.merge(ancestorId, segment.lastSequence(), Math::max));
+            }
+        }
+        lastSequences.put(shardId, deliveredSequence);
+        for (Map.Entry<Integer, Long> last : lastSequences.entrySet()) {
+            Loss loss = new Loss(last.getKey(), range);
+            if (last.getValue() >= range.firstRefused() && !announcedLosses.contains(loss)) {
+                listener.handleGap(
+                        point,
+                        loss.shardId(),
+                        range.firstRefused() - 1,
+                        Math.min(last.getValue(), deliveredSequence),
+                        true);
+                announcedLosses.add(loss);
+            }
+        }
     }
 
     /** Only a segment that the chain itself needs is missing by damage. */
@@ -92,7 +149,15 @@ public final class WriteFeed {
             if (previousSequence >= chain.firstSequence()) {
                 throw e;
             }
+        }
+        // An unmounted directory lists nothing. A gap needs a second listing, between two reads that succeed.
+        RestorePoint _ = archive.readPoint(point);
+        try {
+            return reader.listSlices(previousSequence);
+        } catch (DamagedArchiveException e) {
+            RestorePoint _ = archive.readPoint(point);
             listener.handleGap(point, chain.shardId(), previousSequence, chain.firstSequence(), false);
+            setDeliveredSequence(chain.shardId(), chain.firstSequence());
             return selectSlices(reader, chain.firstSequence());
         }
     }

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class DamagedArchiveException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DamagedArchiveException(String message) {
+    public DamagedArchiveException(String message) {
         super(message);
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.backup.format;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
  * The name of a {@link RestorePoint}.
  *
  * @param number one above that of the point which this one continues. A change of coordinator can use a number twice
- * @param timeMillis the coordinator's clock at the cut
+ * @param timeMillis the time of the cut
  */
 public record PointName(long number, long timeMillis, Kind kind) {
     private static final Pattern PATTERN =
@@ -35,10 +36,36 @@ public record PointName(long number, long timeMillis, Kind kind) {
                         Kind.valueOf(match.group(3).toUpperCase(Locale.ROOT))));
     }
 
-    public static Optional<PointName> findLastAt(List<PointName> names, Instant time) {
-        return names.reversed().stream()
-                .filter(name -> !Instant.ofEpochMilli(name.timeMillis).isAfter(time))
-                .findFirst();
+    /**
+     * Returns the last of {@code names}, which are in the order of their numbers, at or before {@code time}.
+     *
+     * @throws IOException if a wrong clock has left that undecidable. The exact time of a point always selects it
+     */
+    public static Optional<PointName> findLastAt(List<PointName> names, Instant time) throws IOException {
+        int exactIndex = names.stream().map(PointName::getTime).toList().lastIndexOf(time);
+        if (exactIndex >= 0) {
+            return Optional.of(names.get(exactIndex));
+        }
+        List<PointName> earlierNames = listLeadingBefore(names, time);
+        for (PointName name : names.subList(earlierNames.size(), names.size()).reversed()) {
+            if (name.getTime().isBefore(time)) {
+                throw new IOException("the archive cannot tell which restore point precedes time=" + time
+                        + ", because a wrong clock has dated point=" + name.number + " before point="
+                        + names.get(earlierNames.size()).number + "; give the exact time of a point, such as "
+                        + (earlierNames.isEmpty() ? "" : earlierNames.getLast().getTime() + " or the later point's ")
+                        + name.getTime());
+            }
+        }
+        return earlierNames.reversed().stream().findFirst();
+    }
+
+    /** Returns {@code names} up to the first one that is not before {@code time}. */
+    public static List<PointName> listLeadingBefore(List<PointName> names, Instant time) {
+        return names.stream().takeWhile(name -> name.getTime().isBefore(time)).toList();
+    }
+
+    public Instant getTime() {
+        return Instant.ofEpochMilli(timeMillis);
     }
 
     public String formatName() {

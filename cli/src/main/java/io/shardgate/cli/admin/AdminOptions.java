@@ -73,6 +73,10 @@ public final class AdminOptions {
         output.printResult(jsonFactory, textFactory);
     }
 
+    boolean isJson() {
+        return output.isJson();
+    }
+
     void printResult(JsonNode json, String text) {
         output.printResult(json, text);
     }

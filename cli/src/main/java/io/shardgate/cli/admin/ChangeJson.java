@@ -15,9 +15,11 @@ final class ChangeJson {
     static ObjectNode formatWrite(DecodedWrite write) {
         ObjectNode json = Output.createObject()
                 .put("event", "write")
-                .put("time", RestoreWindow.formatTime(write.timeMillis()))
-                .put("shard", write.shardId())
-                .put("sequence", write.sequence());
+                .put("time", RestoreWindow.formatTime(write.time().latestMillis()));
+        if (!write.time().isExact()) {
+            json.put("earliestTime", RestoreWindow.formatTime(write.time().earliestMillis()));
+        }
+        json.put("shard", write.shardId()).put("sequence", write.sequence());
         json.putArray("requestIds")
                 .addAll(write.requestIds().stream().map(KeyJson::formatBytes).toList());
         LoggedTransaction transaction = write.transaction();
@@ -29,6 +31,10 @@ final class ChangeJson {
                     .addAll(transaction.otherKeys().stream()
                             .map(KeyJson::formatBytes)
                             .toList());
+        }
+        if (!write.otherKeys().isEmpty()) {
+            json.putArray("otherKeys")
+                    .addAll(write.otherKeys().stream().map(KeyJson::formatBytes).toList());
         }
         json.putArray("changes")
                 .addAll(write.changes().stream().map(KeyJson::formatChange).toList());

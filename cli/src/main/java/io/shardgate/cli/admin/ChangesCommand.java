@@ -2,29 +2,27 @@ package io.shardgate.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.backup.WriteFeed;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
-import io.shardgate.backup.format.RestorePoint;
-import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.cli.text.CliException;
+import io.shardgate.cli.text.JsonText;
 import io.shardgate.cli.text.Output;
-import io.shardgate.protocol.Slots;
-import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.server.history.DecodedWrite;
 import io.shardgate.server.history.HashTag;
-import io.shardgate.server.history.WriteDecoders;
+import io.shardgate.server.history.HistoryReader;
+import io.shardgate.server.history.WriteTime;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "changes", description = "Print the writes in a backup's archive as JSON Lines.")
 public final class ChangesCommand implements Callable<Integer> {
@@ -62,41 +61,52 @@ public final class ChangesCommand implements Callable<Integer> {
 
     private final Writer output = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
 
-    /** The shards of the point that is being printed. */
-    private PoolTable pools = PoolTable.createInitial(0, 1);
-
-    private final class LinePrinter implements WriteFeed.Listener {
-        private final WriteDecoders decoders;
-
-        LinePrinter(WriteDecoders decoders) {
-            this.decoders = decoders;
-        }
-
+    private final class LinePrinter implements HistoryReader.Listener {
         @Override
-        public void handleWrite(PointName point, ShardChain chain, ArchivedWrite write) throws IOException {
-            Optional<DecodedWrite> decoded = decoders.decodeWrite(point, chain.shardId(), write);
-            if (decoded.isPresent() && write.timeMillis() >= since.toEpochMilli()) {
-                output.write(ChangeJson.formatWrite(decoded.get())
-                                .put("position", formatPoint(point) + ":" + chain.shardId() + ":" + write.sequence())
-                        + "\n");
+        public void handleEntry(PointName point, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+            if (write != null && time.mayBeSince(since.toEpochMilli())) {
+                printLine(ChangeJson.formatWrite(write)
+                        .put("position", formatPoint(point) + ":" + write.shardId() + ":" + write.sequence()));
             }
         }
 
         @Override
-        public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
-                throws IOException {
-            output.write(Output.createObject()
-                            .put("event", isLost ? "lost" : "gap")
-                            .put("time", RestoreWindow.formatTime(point.timeMillis()))
-                            .put("shard", shardId)
-                            .put("firstSequence", previousSequence + 1)
-                            .put("lastSequence", lastSequence)
-                    + "\n");
+        public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
+            printLine(Output.createObject()
+                    .put("event", isLost ? "lost" : "gap")
+                    .put("time", RestoreWindow.formatTime(point.timeMillis()))
+                    .put("shard", shardId)
+                    .put("firstSequence", previousSequence + 1)
+                    .put("lastSequence", lastSequence));
+        }
+
+        /** A failure of the output is no IOException, because only those of the archive are retried. */
+        private void printLine(JsonNode line) {
+            try {
+                output.write(JsonText.formatLine(line) + "\n");
+            } catch (IOException e) {
+                throw new CliException(String.valueOf(e.getMessage()), e);
+            }
         }
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        HistoryReader reader = openReader();
+        String reportedFailure = "";
+        while (true) {
+            String failure = printNewPoints(reader);
+            if (!isFollowing) {
+                return 0;
+            } else if (!failure.isEmpty() && reportedFailure.isEmpty()) {
+                System.err.println("shardgate: waiting for the archive: " + failure);
+            }
+            reportedFailure = failure;
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private HistoryReader openReader() throws IOException {
         HashTag tag = tagText == null ? null : HashTag.parseTag(tagText);
         ClusterArchive archive = archiveOptions.openArchive();
         List<PointName> names = archive.listPoints();
@@ -105,52 +115,40 @@ public final class ChangesCommand implements Callable<Integer> {
             throw new CliException("--after is '" + position + "', but must be the position of a line");
         } else if (names.isEmpty()) {
             throw new CliException("the archive has no restore point");
+        } else if (position == null) {
+            int baseIndex =
+                    Math.max(0, PointName.listLeadingBefore(names, since).size() - 1);
+            return HistoryReader.startAfterPoint(archive, names, names.get(baseIndex), tag, new LinePrinter());
         }
-        int baseIndex = position == null
-                ? PointName.findLastAt(names, since.minusMillis(1))
-                        .map(names::indexOf)
-                        .orElse(0)
-                : names.stream().map(ChangesCommand::formatPoint).toList().indexOf(resumed.group(1)) - 1;
-        if (baseIndex < 0) {
+        int index = names.stream().map(ChangesCommand::formatPoint).toList().indexOf(resumed.group(1));
+        HistoryReader reader = index < 0
+                ? null
+                : HistoryReader.resumeAfterWrite(
+                        archive,
+                        names,
+                        names.get(index),
+                        Integer.parseInt(resumed.group(2)),
+                        Long.parseLong(resumed.group(3)),
+                        tag,
+                        new LinePrinter());
+        if (reader == null) {
             throw new CliException("position=" + position + " is from another archive, or older than the retention");
         }
-        WriteFeed feed = new WriteFeed(
-                archive,
-                archive.readPoint(names.get(baseIndex)),
-                new LinePrinter(new WriteDecoders(
-                        archive,
-                        (shardId, key) -> (tag == null || tag.isTagOf(key))
-                                && pools.getSlots(shardId).containsSlot(Slots.computeSlot(key)))));
-        if (position != null) {
-            feed.skipWrites(
-                    archive.readPoint(names.get(baseIndex + 1)),
-                    Integer.parseInt(resumed.group(2)),
-                    Long.parseLong(resumed.group(3)));
-        }
-        printPoints(archive, feed, tag, names.subList(baseIndex + 1, names.size()));
-        for (long lastNumber = names.getLast().number(); isFollowing; ) {
-            Thread.sleep(POLL_INTERVAL);
-            List<PointName> laterNames = archive.listPoints(lastNumber + 1);
-            printPoints(archive, feed, tag, laterNames);
-            lastNumber =
-                    laterNames.isEmpty() ? lastNumber : laterNames.getLast().number();
-        }
-        return 0;
+        return reader;
     }
 
-    private void printPoints(ClusterArchive archive, WriteFeed feed, @Nullable HashTag tag, List<PointName> names)
-            throws IOException {
+    /** Returns why the archive is unavailable, if {@code --follow} waits for it, and otherwise an empty string. */
+    private String printNewPoints(HistoryReader reader) throws IOException {
         try {
-            for (PointName name : names) {
-                RestorePoint point = archive.readPoint(name);
-                pools = point.createPoolTable(archive.clusterId());
-                for (ShardChain chain : tag == null
-                        ? point.shards()
-                        : point.findChainOfKey(archive.clusterId(), tag.createKey()).stream()
-                                .toList()) {
-                    feed.readChain(name, chain);
-                }
+            reader.readNewPoints();
+            return "";
+        } catch (IOException | UncheckedIOException e) {
+            if (!isFollowing
+                    || e instanceof DamagedArchiveException
+                    || e.getCause() instanceof DamagedArchiveException) {
+                throw e;
             }
+            return String.valueOf(e.getMessage());
         } finally {
             output.flush();
         }

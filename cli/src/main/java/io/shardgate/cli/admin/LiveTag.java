@@ -3,13 +3,20 @@ package io.shardgate.cli.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.cli.text.CliException;
+import io.shardgate.client.ClientSettings;
 import io.shardgate.client.Command;
 import io.shardgate.client.ReplyDecoder;
 import io.shardgate.client.Session;
+import io.shardgate.client.ShardgateClient;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.core.row.Field;
 import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.server.history.HashTag;
+import io.shardgate.server.history.TagHistory;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,13 +30,37 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys of one hash tag in a running cluster. Its write applies only if no key has changed since it was read. */
 final class LiveTag {
+    private final ShardgateClient client;
+    private final ClientSettings settings;
+    private final HashTag tag;
     private final Session session;
     private final NavigableMap<byte[], Long> versions = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], KeyChange> values = new TreeMap<>(Arrays::compareUnsigned);
 
-    LiveTag(Session session, List<byte[]> keys) {
-        this.session = session;
-        keys.forEach(this::readKey);
+    /** Whether a key was created between the listing and the read of the last version. */
+    private final boolean hasMissedKey;
+
+    private int shardId;
+    private long sequence = SessionToken.NO_SEQUENCE;
+    private long readBytes;
+
+    LiveTag(ShardgateClient client, ClientSettings settings, HashTag tag) throws IOException, InterruptedException {
+        this.client = client;
+        this.settings = settings;
+        this.tag = tag;
+        session = client.createSession();
+        listKeys().forEach(this::readKey);
+        hasMissedKey = hasUnreadKey();
+        readShardSequence();
+    }
+
+    int getShardId() {
+        return shardId;
+    }
+
+    /** Returns a sequence of the tag's shard that includes every write which the keys have shown. */
+    long getSequence() {
+        return sequence;
     }
 
     /** Returns the changes that give the tag exactly {@code targetValues}. */
@@ -42,8 +73,16 @@ final class LiveTag {
         return List.copyOf(changes.values());
     }
 
-    /** Returns false, and changes nothing, if a key has changed since it was read. */
-    boolean applyChanges(List<KeyChange> changes) {
+    /**
+     * Returns false, and changes nothing, if a key has changed or was created since the read. No guard covers a key that is created
+     * after the last listing here. But a write that changes none of the guarded keys is kept whole, as if it followed this one.
+     */
+    boolean applyChanges(List<KeyChange> changes) throws IOException, InterruptedException {
+        if (hasMissedKey || hasUnreadKey()) {
+            return false;
+        } else if (changes.isEmpty()) {
+            return true;
+        }
         List<byte[]> arguments = new ArrayList<>(List.of(encodeText("TXN")));
         changes.forEach(change -> versions.putIfAbsent(change.key(), 0L));
         versions.forEach(
@@ -100,12 +139,45 @@ final class LiveTag {
                 : new KeyChange.Deadline(target.key(), target.deadlineMillis());
     }
 
+    private List<byte[]> listKeys() throws IOException, InterruptedException {
+        return TagKeys.listKeys(
+                settings, client.getPools().getPoolOfKey(tag.createKey()).index(), tag);
+    }
+
+    private boolean hasUnreadKey() throws IOException, InterruptedException {
+        return !listKeys().stream().allMatch(versions::containsKey);
+    }
+
+    /** The token of a new session has only the entry of its read. */
+    private void readShardSequence() {
+        Session reader = client.createSession();
+        long _ = reader.executeCommand(createRead(RespReplyParser::readInteger, "KEYVERSION", tag.createKey()));
+        SessionToken.parseToken(encodeText(reader.exportToken())).visitEntries((entryShardId, entrySequence) -> {
+            if (entrySequence > sequence) {
+                shardId = entryShardId;
+                sequence = entrySequence;
+            }
+        });
+        if (sequence == SessionToken.NO_SEQUENCE) {
+            throw new CliException("the router's reply has no sequence of the tag's shard; try again");
+        }
+    }
+
+    private byte[] countBytes(byte[] bytes) {
+        readBytes += bytes.length;
+        if (readBytes > TagHistory.MAX_TAG_BYTES) {
+            throw new CliException("the tag's keys in the cluster exceed maxBytes=" + TagHistory.MAX_TAG_BYTES);
+        }
+        return bytes;
+    }
+
     private void readKey(byte[] key) {
         versions.put(key, executeRead(RespReplyParser::readInteger, "KEYVERSION", key));
         long deadlineMillis =
                 Math.max(KeyHead.NO_DEADLINE, executeRead(RespReplyParser::readInteger, "PEXPIRETIME", key));
         if (executeRead(RespReplyParser::readString, "TYPE", key).equals("hash")) {
             List<byte[]> strings = executeRead(LiveTag::readStrings, "HGETALL", key);
+            strings.forEach(this::countBytes);
             values.put(
                     key,
                     new KeyChange.HashFields(
@@ -118,16 +190,21 @@ final class LiveTag {
                             deadlineMillis));
         } else {
             executeRead(reply -> Optional.ofNullable(reply.readBytes()), "GET", key)
-                    .ifPresent(value -> values.put(key, new KeyChange.StringValue(key, value, deadlineMillis)));
+                    .ifPresent(value ->
+                            values.put(key, new KeyChange.StringValue(key, countBytes(value), deadlineMillis)));
         }
     }
 
     private <T> T executeRead(ReplyDecoder<T> decoder, String name, byte[]... arguments) {
-        return session.executeCommand(Command.createCommand(
+        return session.executeCommand(createRead(decoder, name, arguments));
+    }
+
+    private static <T> Command<T> createRead(ReplyDecoder<T> decoder, String name, byte[]... arguments) {
+        return Command.createCommand(
                         Stream.concat(Stream.of(encodeText(name)), Arrays.stream(arguments))
                                 .toArray(byte[][]::new),
                         decoder)
-                .withFreshRead());
+                .withFreshRead();
     }
 
     static List<byte[]> readStrings(RespReplyParser reply) {

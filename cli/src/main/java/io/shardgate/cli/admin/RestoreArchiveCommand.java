@@ -77,7 +77,7 @@ final class RestoreArchiveCommand implements Callable<Integer> {
         }
     }
 
-    private PointName selectPoint(List<PointName> names) {
+    private PointName selectPoint(List<PointName> names) throws IOException {
         List<PointName> restorable = names.stream()
                 .filter(name ->
                         name.isConsistent() || (allowsInconsistent && name.kind() == PointName.Kind.INCONSISTENT))

@@ -1,10 +1,11 @@
 package io.shardgate.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.PointName;
 import io.shardgate.cli.text.CliException;
-import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.ProgressLine;
-import io.shardgate.cli.transfer.KeyJson;
 import io.shardgate.client.ClientSettings;
 import io.shardgate.client.ShardgateClient;
 import io.shardgate.client.ShardgateException;
@@ -12,24 +13,23 @@ import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.server.history.HashTag;
 import io.shardgate.server.history.TagHistory;
 import io.shardgate.transport.Deadline;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The options and the steps of {@code backup restore --tag}, which is one guarded write to a running cluster. */
 final class TagRestore extends RouterSelection {
-    /** Exceeds the default intervals between restore points. */
+    /** How late a restore point may be before the backup counts as stopped. This decides only when to refuse. */
     private static final Duration POINT_TIMEOUT = Duration.ofSeconds(90);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final int MAX_LISTED_WRITE_COUNT = 100;
-    private static final int MAX_LINE_LENGTH = 400;
+    private static final int MAX_SAMPLED_INTERVAL_COUNT = 9;
 
     @Option(
             names = "--tag",
@@ -41,55 +41,64 @@ final class TagRestore extends RouterSelection {
     @Option(names = "--dry-run", description = "With --tag: show the changes without making them.")
     private boolean isDryRun;
 
+    @Option(
+            names = "--allow-incomplete-history",
+            description =
+                    "With --tag: continue although the archive lacks later writes. Trades among them are not listed.")
+    private boolean allowsIncompleteHistory;
+
+    /** The guards of the write refer to the live keys that were read, so the history must reach that read to name each trade that it undoes. */
     void restoreTag(ClusterArchive archive, Instant time, AdminOptions admin) throws IOException, InterruptedException {
         HashTag tag = HashTag.parseTag(tagText);
         ClientSettings settings = createSettings(admin);
-        waitForPoint(archive, time);
-        ObjectNode json =
-                Output.createObject().put("restoreTime", time.toString()).put("laterWriteCount", 0);
-        ArrayNode laterWrites = json.putArray("laterWrites");
-        ArrayNode laterTrades = json.putArray("laterTrades");
-        List<KeyChange> values = TagHistory.readKeys(archive, tag, time, write -> {
-            json.put("laterWriteCount", json.get("laterWriteCount").asLong() + 1);
-            if (write.transaction() != null) {
-                laterTrades.add(ChangeJson.formatWrite(write));
+        try (TagRestoreReport report = new TagRestoreReport();
+                ShardgateClient client = ShardgateClient.connectToCluster(settings)) {
+            boolean isOwnArchive = client.getClusterId() == archive.clusterId();
+            if (!isOwnArchive) {
+                reportMissingHistory(
+                        report,
+                        "the archive is of clusterId=" + Long.toHexString(archive.clusterId())
+                                + ", and has no write of the routers' clusterId="
+                                + Long.toHexString(client.getClusterId()));
             }
-            if (laterWrites.size() < MAX_LISTED_WRITE_COUNT) {
-                laterWrites.add(ChangeJson.formatWrite(write));
-            }
-        });
-        List<KeyChange> changes = writeValues(settings, tag, values);
-        json.put("applied", !isDryRun)
-                .putArray("changes")
-                .addAll(changes.stream().map(KeyJson::formatChange).toList());
-        admin.printResult(
-                json,
-                (isDryRun ? "Would change " : "Changed ") + changes.size() + " keys" + formatLines(json.get("changes"))
-                        + "\nThe archive has " + json.get("laterWriteCount")
-                        + " later writes of this tag." + formatLines(laterWrites)
-                        + "\nOf those, " + laterTrades.size()
-                        + " are trades with other slots. Undoing one side of a trade duplicates or destroys its item."
-                        + formatLines(laterTrades));
-    }
+            waitForPoint(archive, time);
+            TagHistory history = new TagHistory(archive, tag, time, report::addLaterWrite);
+            history.readNewPoints();
+            List<KeyChange> values = history.readKeys();
+            history.findLaterGap().ifPresent(gap -> reportMissingHistory(report, gap));
 
-    private List<KeyChange> writeValues(ClientSettings settings, HashTag tag, List<KeyChange> values)
-            throws IOException, InterruptedException {
-        try (ShardgateClient client = ShardgateClient.connectToCluster(settings)) {
-            LiveTag live = new LiveTag(
-                    client.createSession(),
-                    TagKeys.listKeys(
-                            settings,
-                            client.getPools().getPoolOfKey(tag.createKey()).index(),
-                            tag));
+            LiveTag live = new LiveTag(client, settings, tag);
             List<KeyChange> changes = live.computeDifference(values);
-            if (!isDryRun && !changes.isEmpty() && !live.applyChanges(changes)) {
+            if (isOwnArchive && !waitForHistory(archive, history, live)) {
+                reportMissingHistory(
+                        report,
+                        "the archive has not reached sequence=" + live.getSequence() + " of shardId="
+                                + live.getShardId() + "; 'backup status' tells why");
+            }
+            history.findLaterGap().ifPresent(gap -> reportMissingHistory(report, gap));
+            report.flushLists();
+            if (!isDryRun && !live.applyChanges(changes)) {
                 throw new CliException(
                         "nothing was restored, because a client has changed the tag's keys meanwhile; log the player out, and try again");
             }
-            return changes;
+            Writer output = new BufferedWriter(new OutputStreamWriter(System.out, UTF_8));
+            if (admin.isJson()) {
+                report.printJson(output, time, changes, !isDryRun);
+            } else {
+                report.printText(output, changes, !isDryRun);
+            }
+            output.flush();
         } catch (ShardgateException e) {
             throw new CliException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    private void reportMissingHistory(TagRestoreReport report, String cause) {
+        if (!allowsIncompleteHistory) {
+            throw new CliException("nothing was restored, because a later trade may be unknown: " + cause
+                    + ". If other records show the player's trades, add --allow-incomplete-history");
+        }
+        report.setMissingHistory(cause);
     }
 
     /** A running backup has not archived the last seconds yet. */
@@ -97,18 +106,39 @@ final class TagRestore extends RouterSelection {
         Duration age = Duration.between(time, Instant.now()).abs();
         Deadline deadline = new Deadline(
                 age.compareTo(POINT_TIMEOUT) < 0 ? POINT_TIMEOUT.minus(age) : Duration.ZERO, POLL_INTERVAL);
-        while (RestoreWindow.fromPoints(archive.listPoints()).latestMillis() < time.toEpochMilli()
+        while (archive.listPoints().stream()
+                        .noneMatch(name -> name.isConsistent() && name.timeMillis() >= time.toEpochMilli())
                 && deadline.waitForRetry()) {
             ProgressLine.TERMINAL.showText("Waiting for a restore point after " + time);
         }
         ProgressLine.TERMINAL.eraseLine();
     }
 
-    private static String formatLines(JsonNode elements) {
-        return elements.valueStream()
-                .map(JsonNode::toString)
-                .map(line ->
-                        "\n  " + (line.length() > MAX_LINE_LENGTH ? line.substring(0, MAX_LINE_LENGTH) + "..." : line))
-                .collect(Collectors.joining());
+    /** Returns whether {@code history} has reached the read of {@code live}. */
+    private static boolean waitForHistory(ClusterArchive archive, TagHistory history, LiveTag live) throws IOException {
+        Deadline deadline = new Deadline(computeNextPointTimeout(archive.listPoints()), POLL_INTERVAL);
+        history.readNewPoints();
+        while (!history.hasReached(live.getShardId(), live.getSequence()) && deadline.waitForRetry()) {
+            ProgressLine.TERMINAL.showText("Waiting for a restore point with the latest writes");
+            history.readNewPoints();
+        }
+        ProgressLine.TERMINAL.eraseLine();
+        return history.hasReached(live.getShardId(), live.getSequence());
+    }
+
+    /** The archive does not tell the backup's interval, so this uses the median of the last ones. */
+    private static Duration computeNextPointTimeout(List<PointName> names) {
+        if (names.isEmpty()) {
+            return Duration.ZERO;
+        }
+        long[] intervalsMillis = IntStream.range(Math.max(1, names.size() - MAX_SAMPLED_INTERVAL_COUNT), names.size())
+                .mapToLong(index ->
+                        names.get(index).timeMillis() - names.get(index - 1).timeMillis())
+                .sorted()
+                .toArray();
+        long intervalMillis = intervalsMillis.length == 0 ? 0 : intervalsMillis[(intervalsMillis.length - 1) / 2];
+        long ageMillis =
+                Math.max(0, Instant.now().toEpochMilli() - names.getLast().timeMillis());
+        return POINT_TIMEOUT.plusMillis(intervalMillis - ageMillis);
     }
 }

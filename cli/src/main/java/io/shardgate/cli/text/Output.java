@@ -15,13 +15,17 @@ public final class Output {
         return JsonNodeFactory.instance.objectNode();
     }
 
+    public boolean isJson() {
+        return isJson;
+    }
+
     public void printResult(JsonNode json, Object text) {
         printResult(() -> json, text::toString);
     }
 
     /** Builds only the chosen form of a large result. */
     public void printResult(Supplier<JsonNode> jsonFactory, Supplier<String> textFactory) {
-        System.out.println(isJson ? jsonFactory.get().toPrettyString() : textFactory.get());
+        System.out.println(isJson ? JsonText.formatIndented(jsonFactory.get()) : textFactory.get());
     }
 
     public void printSummary(String summary) {

@@ -17,11 +17,18 @@ public final class Table {
     public static String escapeControlCharacters(String text) {
         char[] characters = text.toCharArray();
         for (int index = 0; index < characters.length; index++) {
-            if (Character.isISOControl(characters[index])) {
+            if (isControlCharacter(characters[index])) {
                 characters[index] = '?';
             }
         }
         return new String(characters);
+    }
+
+    /** Includes the bidirectional embeddings, overrides and isolates, which reorder the rest of a line. */
+    static boolean isControlCharacter(char character) {
+        return Character.isISOControl(character)
+                || (character >= 0x202A && character <= 0x202E)
+                || (character >= 0x2066 && character <= 0x2069);
     }
 
     public Table addRow(@Nullable Object... cells) {

@@ -1,8 +1,10 @@
 package io.shardgate.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.cli.text.CliException;
+import io.shardgate.cli.text.JsonText;
 import io.shardgate.commands.keyspace.KeyChange;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,7 +16,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Writes changes as JSON Lines. A resumed file has exactly the lines from before the saved position. */
 final class LineSink implements KeySink, AutoCloseable {
@@ -58,7 +59,7 @@ final class LineSink implements KeySink, AutoCloseable {
     @Override
     public void acceptChange(KeyChange change, long lineNumber) throws IOException {
         if (!(change instanceof KeyChange.Deletion) || Arrays.equals(change.key(), lastKey)) {
-            output.write(JsonMapper.shared().writeValueAsBytes(KeyJson.formatChange(change)));
+            output.write(JsonText.formatLine(KeyJson.formatChange(change)).getBytes(UTF_8));
             output.write('\n');
             lastKey = change.key();
             lineListener.accept(change);

@@ -16,24 +16,33 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one tag prefix at the end of a chain. It fetches only the checkpoint parts that it needs, and throws UncheckedIOException. */
 final class ArchivedRows implements RowReader {
+    /** About the heap that a row takes beyond its key and value. */
+    private static final int ROW_OVERHEAD_BYTES = 128;
+
     private final ChainReader reader;
     private final int tagPrefix;
+    private final long maxBytes;
     private final List<byte[]> firstKeys;
 
-    /** The changes of each row since its last replacement. No command reads a discarded range, so those are omitted. */
+    /** The changes of each row since its last replacement. No command reads a discarded range, so its changes are dropped. */
     private final NavigableMap<byte[], List<RowChange>> changesByKey = new TreeMap<>(Arrays::compareUnsigned);
 
     private List<RowChange> loadedPart = List.of();
     private int loadedPartIndex = -1;
     private long sequence;
+    private long changeBytes;
+    private long scannedBytes;
 
-    ArchivedRows(ClusterArchive archive, ShardChain chain, int tagPrefix) throws IOException {
+    /** {@code maxBytes} limits both the changes that it holds and the rows that it returns. */
+    ArchivedRows(ClusterArchive archive, ShardChain chain, int tagPrefix, long maxBytes) throws IOException {
+        this.maxBytes = maxBytes;
         this.reader = new ChainReader(archive, chain);
         this.tagPrefix = tagPrefix;
         this.firstKeys = chain.checkpoint() == null
@@ -48,16 +57,25 @@ final class ArchivedRows implements RowReader {
     void applyWrite(ArchivedWrite write) {
         sequence = write.sequence();
         for (RowChange change : ShardWrite.decodePayload(write.payload()).changes()) {
-            if (change.kind() != RowChange.Kind.DISCARD_RANGE
-                    && RowTables.hasTagPrefix(change.key())
-                    && RowTables.getTagPrefix(change.key()) == tagPrefix) {
+            if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
+                Map<byte[], List<RowChange>> discarded = changesByKey.subMap(change.key(), change.value());
+                discarded.values().forEach(this::dropChanges);
+                discarded.clear();
+            } else if (isOwnRow(change.key())) {
                 List<RowChange> changes = changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>());
                 if (change.kind() != RowChange.Kind.APPEND) {
-                    changes.clear();
+                    dropChanges(changes);
                 }
                 changes.add(change);
+                changeBytes += countBytes(change);
             }
         }
+        checkSize(changeBytes);
+    }
+
+    boolean isChangedBy(ArchivedWrite write) {
+        return ShardWrite.decodePayload(write.payload()).changes().stream()
+                .anyMatch(change -> change.kind() != RowChange.Kind.DISCARD_RANGE && isOwnRow(change.key()));
     }
 
     @Override
@@ -80,7 +98,32 @@ final class ArchivedRows implements RowReader {
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         List<RowChange> changes = new ArrayList<>();
         changesByKey.subMap(fromKey, toKey).values().forEach(changes::addAll);
-        MergingVisitor.mergeRows(changes, merger -> scanCheckpoint(fromKey, toKey, merger), visitor);
+        MergingVisitor.mergeRows(changes, merger -> scanCheckpoint(fromKey, toKey, merger), (key, row) -> {
+            scannedBytes += key.length + row.length;
+            checkSize(scannedBytes);
+            return visitor.visitRow(key, row);
+        });
+    }
+
+    private boolean isOwnRow(byte[] key) {
+        return RowTables.hasTagPrefix(key) && RowTables.getTagPrefix(key) == tagPrefix;
+    }
+
+    private void dropChanges(List<RowChange> changes) {
+        changes.forEach(change -> changeBytes -= countBytes(change));
+        changes.clear();
+    }
+
+    private static long countBytes(RowChange change) {
+        return (long) ROW_OVERHEAD_BYTES + change.key().length + change.value().length;
+    }
+
+    private void checkSize(long byteCount) {
+        if (byteCount > maxBytes) {
+            String message = "the tag's rows in the archive exceed maxBytes=" + maxBytes
+                    + "; restore a new cluster to that time, and export the keys from it";
+            throw new UncheckedIOException(message, new IOException(message));
+        }
     }
 
     private void scanCheckpoint(byte[] fromKey, byte[] toKey, RowVisitor visitor) {

@@ -1,10 +1,8 @@
 package io.shardgate.server.history;
 
-import io.shardgate.backup.WriteFeed;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
-import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.TagContent;
 import io.shardgate.commands.keyspace.KeyChange;
@@ -18,37 +16,38 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The keys of one hash tag at one time, and the archived writes to them since. */
-public final class TagHistory implements WriteFeed.Listener {
-    private final long timeMillis;
+/**
+ * The keys of one hash tag at one time, and the archived writes to them since. The keys have every write that was acknowledged
+ * before that time, and none that began after it. Where the archive cannot show that, a method throws an IOException.
+ */
+public final class TagHistory implements HistoryReader.Listener {
+    /** The rows, the values and those of the running cluster must fit into the heap of the command together. */
+    public static final long MAX_TAG_BYTES = 64 << 20;
+
+    private final HashTag tag;
+    private final Instant time;
     private final ArchivedRows rows;
-    private final WriteDecoders decoders;
+    private final HistoryReader reader;
     private final Consumer<DecodedWrite> laterWriteListener;
-    private boolean isPastTime;
+    private boolean hasLaterWrite;
+    private @Nullable String laterGap;
 
-    private TagHistory(
-            long timeMillis, ArchivedRows rows, WriteDecoders decoders, Consumer<DecodedWrite> laterWriteListener) {
-        this.timeMillis = timeMillis;
-        this.rows = rows;
-        this.decoders = decoders;
-        this.laterWriteListener = laterWriteListener;
-    }
-
-    /** Returns the whole value of each key that existed at {@code time}. */
-    public static List<KeyChange> readKeys(
-            ClusterArchive archive, HashTag tag, Instant time, Consumer<DecodedWrite> laterWriteListener)
+    /** {@code laterWriteListener} receives the writes after {@code time} that {@link #readNewPoints} finds. */
+    public TagHistory(ClusterArchive archive, HashTag tag, Instant time, Consumer<DecodedWrite> laterWriteListener)
             throws IOException {
+        this.tag = tag;
+        this.time = time;
+        this.laterWriteListener = laterWriteListener;
         List<PointName> names = archive.listPoints();
-        String absence = "the archive does not have the tag's shard at time=" + time;
-        PointName baseName = PointName.findLastAt(names, time).orElseThrow(() -> new IOException(absence));
-        RestorePoint basePoint = archive.readPoint(baseName);
-        ShardChain baseChain = basePoint
+        PointName baseName = PointName.findLastAt(names, time).orElseThrow(() -> new IOException(formatAbsence(time)));
+        ShardChain baseChain = archive.readPoint(baseName)
                 .findChainOfKey(archive.clusterId(), tag.createKey())
                 .filter(chain -> chain.checkpoint() != null)
-                .orElseThrow(() -> new IOException(absence));
-        ArchivedRows rows =
-                new ArchivedRows(archive, baseChain, RowTables.getTagPrefix(RowKeys.createHeadKey(tag.createKey())));
+                .orElseThrow(() -> new IOException(formatAbsence(time)));
+        rows = new ArchivedRows(
+                archive, baseChain, RowTables.getTagPrefix(RowKeys.createHeadKey(tag.createKey())), MAX_TAG_BYTES);
         if (rows.findFirstRow(
                         RowTables.createStartKey(RowTables.FORMAT_1_HEADS),
                         RowTables.createEndKey(RowTables.FORMAT_1_HEADS))
@@ -56,22 +55,28 @@ public final class TagHistory implements WriteFeed.Listener {
             throw new IOException("the checkpoint of shardId=" + baseChain.shardId()
                     + " has rows of release 0.1.0, which only the restore of a cluster reads");
         }
-        TagHistory history = new TagHistory(
-                time.toEpochMilli(),
-                rows,
-                new WriteDecoders(archive, (_, key) -> tag.isTagOf(key)),
-                laterWriteListener);
-        WriteFeed feed = new WriteFeed(archive, basePoint, history);
-        for (PointName name : names.subList(names.indexOf(baseName), names.size())) {
-            Optional<ShardChain> chain = archive.readPoint(name).findChainOfKey(archive.clusterId(), tag.createKey());
-            if (chain.isPresent()) {
-                feed.readChain(name, chain.get());
-            }
-            // Any other kind of point may lag behind its time in this shard.
-            history.isPastTime |= name.isConsistent() && name.timeMillis() >= history.timeMillis;
-        }
-        if (!history.isPastTime) {
-            throw new IOException(absence + ", which is after its last restore point");
+        reader = HistoryReader.startAfterPoint(archive, names, baseName, tag, this);
+    }
+
+    /** Reads the points that the archive has added since the last call. */
+    public void readNewPoints() throws IOException {
+        reader.readNewPoints();
+    }
+
+    /** Returns whether the points that were read reach {@code sequence} of {@code shardId}, which has the tag. */
+    public boolean hasReached(int shardId, long sequence) {
+        return reader.getSequence(shardId) >= sequence;
+    }
+
+    /** Describes the first range of writes after the time that the archive lacks. */
+    public Optional<String> findLaterGap() {
+        return Optional.ofNullable(laterGap);
+    }
+
+    /** Returns the whole value of each key that existed at the time. */
+    public List<KeyChange> readKeys() throws IOException {
+        if (!isPastTime()) {
+            throw new IOException(formatAbsence(time) + ", which is after its last restore point");
         }
         try {
             return TagContent.readKeys(RecordReader.wrapRows(rows), tag.text());
@@ -86,23 +91,44 @@ public final class TagHistory implements WriteFeed.Listener {
     }
 
     @Override
-    public void handleWrite(PointName point, ShardChain chain, ArchivedWrite write) {
-        isPastTime |= write.timeMillis() > timeMillis;
-        Optional<DecodedWrite> decoded = decoders.decodeWrite(point, chain.shardId(), write);
-        if (isPastTime) {
-            decoded.ifPresent(laterWriteListener);
-        } else {
-            rows.applyWrite(write);
+    public void handleEntry(PointName point, ArchivedWrite entry, WriteTime entryTime, @Nullable DecodedWrite write)
+            throws IOException {
+        if (!isPastTime() && entryTime.latestMillis() <= time.toEpochMilli()) {
+            rows.applyWrite(entry);
+            return;
+        } else if (!isPastTime() && rows.isChangedBy(entry)) {
+            if (entryTime.earliestMillis() < time.toEpochMilli()) {
+                throw new IOException("the archive cannot tell whether the tag's write with sequence="
+                        + entry.sequence() + " precedes time=" + time + ", because its log entry has no time; use "
+                        + Instant.ofEpochMilli(entryTime.earliestMillis()) + " to undo it, or "
+                        + Instant.ofEpochMilli(entryTime.latestMillis()) + " to keep it");
+            }
+            hasLaterWrite = true;
+        }
+        if (write != null && !write.changes().isEmpty()) {
+            laterWriteListener.accept(write);
         }
     }
 
     @Override
     public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
             throws IOException {
-        if (!isPastTime) {
+        Instant pointTime = Instant.ofEpochMilli(point.timeMillis());
+        if (!isPastTime()) {
             throw new IOException("the archive lacks writes of shardId=" + shardId
-                    + " between the last restore point before that time and "
-                    + Instant.ofEpochMilli(point.timeMillis()));
+                    + " between the last restore point before that time and " + pointTime);
+        } else if (!isLost && laterGap == null) {
+            laterGap = "the archive lacks the writes of shardId=" + shardId + " from sequence=" + (previousSequence + 1)
+                    + " to sequence=" + lastSequence + ", before " + pointTime;
         }
+    }
+
+    /** Returns whether every unread write of the tag follows the time. */
+    private boolean isPastTime() {
+        return hasLaterWrite || reader.getConsistentMillis() >= time.toEpochMilli();
+    }
+
+    private static String formatAbsence(Instant time) {
+        return "the archive does not have the tag's shard at time=" + time;
     }
 }

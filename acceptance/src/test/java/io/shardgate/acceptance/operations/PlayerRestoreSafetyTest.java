@@ -1,0 +1,159 @@
+package io.shardgate.acceptance.operations;
+
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.acceptance.fixture.CommandResult;
+import io.shardgate.acceptance.fixture.RunningCommand;
+import io.shardgate.backup.backend.ObjectStores;
+import io.shardgate.backup.format.ClusterArchive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import redis.clients.jedis.Jedis;
+import tools.jackson.databind.JsonNode;
+
+/** A player's restore and the feed beside a running game and an interrupted backup. */
+@Execution(ExecutionMode.SAME_THREAD)
+class PlayerRestoreSafetyTest {
+    @TempDir
+    private static Path directory;
+
+    private static ClusterFixture cluster;
+    private static String url;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = ClusterFixture.startCluster(1, 1, 2);
+        url = "file://" + directory.resolve("archive");
+        startBackup();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void previewNamesATradeThatWasNotArchivedAtItsStart() throws IOException {
+        Instant time = saveGold("ann");
+        try (InterceptingProxy proxy = interceptRead("TXN 2 DEL {ann}:gold 3 SET {bob}:gold 100")) {
+            JsonNode preview = restoreTag("ann", time, proxy.getAddress(), "--dry-run")
+                    .assertSuccess()
+                    .parseJson();
+
+            assertThat(preview.get("changes")).hasSize(1);
+            assertThat(preview.get("laterTrades")).singleElement().asString().contains("{bob}:gold");
+        }
+    }
+
+    @Test
+    void restoreFailsIfAPurchaseCreatesAKeyAfterTheListing() throws IOException {
+        Instant time = saveGold("cat");
+        try (InterceptingProxy proxy = interceptRead("TXN 3 SET {cat}:gold 0 3 SET {cat}:sword 1");
+                Jedis jedis = cluster.connectJedis(0)) {
+            restoreTag("cat", time, proxy.getAddress()).assertFailure("a client has changed the tag's keys");
+
+            assertThat(jedis.mget("{cat}:gold", "{cat}:sword")).containsExactly("0", "1");
+        }
+    }
+
+    @Test
+    void restoreAcrossAGapNeedsTheOperatorsConsent() {
+        Instant time = saveGold("dan");
+        restoreTag("dan", time, getRouterAddress(), "--dry-run").assertSuccess();
+        cluster.runCommand("backup", "stop").assertSuccess();
+        runWrite("TXN 2 DEL {dan}:gold 3 SET {bob}:gold 100");
+        startBackup();
+
+        restoreTag("dan", time, getRouterAddress()).assertFailure("a later trade may be unknown", "lacks the writes");
+        JsonNode result = restoreTag("dan", time, getRouterAddress(), "--allow-incomplete-history")
+                .assertSuccess()
+                .parseJson();
+
+        assertThat(result.get("missingHistory").asString()).contains("lacks the writes");
+        assertThat(result.get("changes")).hasSize(1);
+    }
+
+    @Test
+    void archiveOfAnotherClusterIsRefused() throws IOException {
+        String otherUrl = "file://" + directory.resolve("other");
+        ClusterArchive.createArchive(new ObjectStores(), otherUrl, 0xabc);
+
+        cluster.runCommand("backup", "restore", "--from", otherUrl, "--tag", "ann", "--time", Instant.EPOCH)
+                .assertFailure("the archive is of clusterId=abc");
+    }
+
+    @Test
+    void followingFeedWaitsForAnUnavailableArchive() throws IOException {
+        Path mountPoint = Files.createSymbolicLink(directory.resolve("mount"), directory.resolve("archive"));
+        try (RunningCommand feed =
+                RunningCommand.startShardgate("changes", "--from", "file://" + mountPoint, "--follow")) {
+            runWrite("SET {eve}:shield 1");
+            await().atMost(WAIT_TIMEOUT).until(feed::readOutput, output -> output.contains("{eve}:shield"));
+            Files.delete(mountPoint);
+            await().atMost(WAIT_TIMEOUT).until(feed::readOutput, output -> output.contains("waiting for the archive"));
+            runWrite("SET {eve}:sword 1");
+            Files.createSymbolicLink(mountPoint, directory.resolve("archive"));
+
+            await().atMost(WAIT_TIMEOUT).until(feed::readOutput, output -> output.contains("{eve}:sword"));
+        }
+    }
+
+    private static void startBackup() {
+        cluster.runCommand("backup", "start", "--to", url, "--interval", "500ms")
+                .assertSuccess();
+    }
+
+    /** Returns a time at which the player has the gold. */
+    private static Instant saveGold(String tag) {
+        runWrite("SET {" + tag + "}:gold 100");
+        Instant time = Instant.now().plusMillis(100);
+        await().until(() -> Instant.now().isAfter(time.plusMillis(100)));
+        return time;
+    }
+
+    private static void runWrite(String commandLine) {
+        String[] words = commandLine.split(" ", 2);
+        try (Jedis jedis = cluster.connectJedis(0)) {
+            jedis.sendCommand(() -> words[0].getBytes(UTF_8), words[1].split(" ", -1));
+        }
+    }
+
+    private static InterceptingProxy interceptRead(String commandLine) throws IOException {
+        return new InterceptingProxy(cluster.getRouterPort(0), "KEYVERSION", () -> runWrite(commandLine));
+    }
+
+    private static String getRouterAddress() {
+        return ClusterFixture.HOST + ":" + cluster.getRouterPort(0);
+    }
+
+    private static CommandResult restoreTag(String tag, Instant time, String routerAddress, String... options) {
+        return RunningCommand.runShardgate(Stream.concat(
+                        Stream.of(
+                                "backup",
+                                "restore",
+                                "--from",
+                                url,
+                                "--tag",
+                                tag,
+                                "--time",
+                                time,
+                                "--router",
+                                routerAddress,
+                                "--json"),
+                        Stream.of(options))
+                .toArray());
+    }
+}

@@ -1,0 +1,41 @@
+package io.shardgate.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.server.history.DecodedWrite;
+import io.shardgate.server.history.WriteTime;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class TagRestoreReportTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5_000})
+    void reportNamesEveryTradeAndTheFirstWrites(int tradeCount) throws IOException {
+        List<KeyChange> changes = List.of(new KeyChange.Deletion("{ann}".getBytes(UTF_8)));
+        List<byte[]> names = List.of("{bob}".getBytes(UTF_8));
+        StringWriter json = new StringWriter();
+        StringWriter text = new StringWriter();
+        try (TagRestoreReport report = new TagRestoreReport()) {
+            for (int index = 0; index < tradeCount; index++) {
+                report.addLaterWrite(new DecodedWrite(0, index, new WriteTime(1, 1), names, changes, names, null));
+            }
+            report.printJson(json, Instant.EPOCH, changes, false);
+            report.printText(text, changes, false);
+        }
+
+        JsonNode result = JsonMapper.shared().readTree(json.toString());
+        assertThat(result.get("laterWriteCount").asInt()).isEqualTo(tradeCount);
+        assertThat(result.get("laterWrites")).hasSize(Math.min(100, tradeCount));
+        assertThat(result.get("laterTrades")).hasSize(tradeCount);
+        assertThat(result.get("changes")).hasSize(1);
+        assertThat(text.toString()).hasLineCount(4 + Math.min(100, tradeCount) + tradeCount);
+    }
+}

@@ -1,0 +1,159 @@
+package io.shardgate.server.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.backup.WriteFeed;
+import io.shardgate.backup.format.ArchivedWrite;
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads, dates and decodes the writes of an archive's points, in the order of the points, while the archive grows. */
+public final class HistoryReader {
+    public interface Listener {
+        /** {@code write} is null if the entry is no client-visible write of a selected key. */
+        void handleEntry(PointName point, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write)
+                throws IOException;
+
+        /** See {@link WriteFeed.Listener#handleGap}. */
+        void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
+                throws IOException;
+    }
+
+    private final ClusterArchive archive;
+    private final @Nullable HashTag tag;
+    private final WriteFeed feed;
+    private PointName lastName;
+
+    /** The shards of the point that is being read. */
+    private @Nullable PoolTable pools;
+
+    /** The time of the last consistent point that was read, or 0. Any other kind of point may lag behind its time in a shard. */
+    private long consistentMillis;
+
+    /** The latest time of any point so far, which differs from that of the last one if a coordinator's clock was wrong. */
+    private long latestMillis;
+
+    /**
+     * Begins after the writes that all of {@code baseNames} have, which are consecutive elements of {@code names}.
+     *
+     * @param tag selects the keys, or null for all
+     */
+    private HistoryReader(
+            ClusterArchive archive,
+            List<PointName> names,
+            List<PointName> baseNames,
+            @Nullable HashTag tag,
+            Listener listener)
+            throws IOException {
+        this.archive = archive;
+        this.tag = tag;
+        int baseIndex = names.indexOf(baseNames.getFirst());
+        lastName = names.get(baseIndex);
+        names.subList(0, baseIndex + 1).stream()
+                .filter(PointName::isConsistent)
+                .forEach(name -> consistentMillis = name.timeMillis());
+        List<RestorePoint> basePoints = new ArrayList<>();
+        for (PointName name : baseNames) {
+            basePoints.add(archive.readPoint(name));
+        }
+        WriteDecoders decoders = new WriteDecoders(archive, this::isSelected);
+        feed = new WriteFeed(archive, basePoints, new WriteFeed.Listener() {
+            @Override
+            public void handleWrite(PointName point, ShardChain chain, ArchivedWrite entry) throws IOException {
+                WriteTime time = WriteTime.readTime(
+                        entry.payload(), new WriteTime(Math.min(consistentMillis, point.timeMillis()), latestMillis));
+                listener.handleEntry(point, entry, time, decoders.decodeWrite(point, chain, entry, time));
+            }
+
+            @Override
+            public void handleGap(
+                    PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
+                    throws IOException {
+                listener.handleGap(point, shardId, previousSequence, lastSequence, isLost);
+            }
+        });
+    }
+
+    /** Begins after the writes of {@code baseName}, which is one of the archive's {@code names}. */
+    public static HistoryReader startAfterPoint(
+            ClusterArchive archive, List<PointName> names, PointName baseName, @Nullable HashTag tag, Listener listener)
+            throws IOException {
+        return new HistoryReader(archive, names, List.of(baseName), tag, listener);
+    }
+
+    /**
+     * Continues a reader that was at {@code sequence} of {@code shardId} in the point {@code name}. It has read some point with the
+     * preceding number, but not necessarily each. Returns null if those points have expired.
+     */
+    public static @Nullable HistoryReader resumeAfterWrite(
+            ClusterArchive archive,
+            List<PointName> names,
+            PointName name,
+            int shardId,
+            long sequence,
+            @Nullable HashTag tag,
+            Listener listener)
+            throws IOException {
+        // If the first number was used twice, the reader has begun at the earlier of those points.
+        List<PointName> baseNames = names.subList(0, names.indexOf(name)).stream()
+                .filter(other -> other.number() == Math.max(1, name.number() - 1))
+                .toList();
+        if (baseNames.isEmpty()) {
+            return null;
+        }
+        HistoryReader reader = new HistoryReader(archive, names, baseNames, tag, listener);
+        reader.feed.skipWrites(archive.readPoint(name), shardId, sequence);
+        return reader;
+    }
+
+    /** Reads the points that follow those read so far. After an exception, another call continues with the first unread write. */
+    public void readNewPoints() throws IOException {
+        List<PointName> names = archive.listPoints(lastName.number());
+        int lastIndex = names.indexOf(lastName);
+        if (lastIndex < 0 && lastName.number() >= archive.readFirstKeptNumber()) {
+            // This reports damage if the archive was replaced, and another IOException if it is unavailable.
+            RestorePoint _ = archive.readPoint(lastName);
+            return;
+        }
+        for (PointName name : names.subList(lastIndex + 1, names.size())) {
+            readPoint(name);
+        }
+    }
+
+    /** Returns the time of the last consistent point that was read to its end, or 0. */
+    long getConsistentMillis() {
+        return consistentMillis;
+    }
+
+    /** Returns the sequence up to which the history of {@code shardId} was read. */
+    long getSequence(int shardId) {
+        return feed.getDeliveredSequence(shardId);
+    }
+
+    private void readPoint(PointName name) throws IOException {
+        RestorePoint point = archive.readPoint(name);
+        pools = point.createPoolTable(archive.clusterId());
+        latestMillis = Math.max(latestMillis, name.timeMillis());
+        for (ShardChain chain : tag == null
+                ? point.shards()
+                : point.findChainOfKey(archive.clusterId(), tag.createKey()).stream()
+                        .toList()) {
+            feed.readChain(name, chain);
+        }
+        lastName = name;
+        consistentMillis = name.isConsistent() ? name.timeMillis() : consistentMillis;
+    }
+
+    private boolean isSelected(int shardId, byte[] key) {
+        return (tag == null || tag.isTagOf(key))
+                && requireNonNull(pools).getSlots(shardId).containsSlot(Slots.computeSlot(key));
+    }
+}

@@ -1,0 +1,128 @@
+package io.shardgate.server.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardgate.backup.backend.ObjectStores;
+import io.shardgate.backup.format.ArchivedWrite;
+import io.shardgate.backup.format.CheckpointIndex;
+import io.shardgate.backup.format.CheckpointName;
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.backup.format.SegmentName;
+import io.shardgate.commands.CommandEngine;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.Records;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowVisitor;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.storage.log.ShardWrite;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The only shard of a cluster, which archives each of its writes as a segment. */
+final class ArchivedShard implements RecordReader {
+    /** No reader may depend on the uploader's clock. */
+    private static final long UPLOADER_TIME_MILLIS = 777;
+
+    final ClusterArchive archive;
+    private final CommandEngine engine = new CommandEngine(60_000);
+    private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private long sequence;
+    private long firstSequence;
+    private long pointNumber;
+    boolean isArchiving = true;
+
+    ArchivedShard(Path directory) throws IOException {
+        archive = ClusterArchive.createArchive(
+                new ObjectStores(), "file://" + directory, ClusterIds.createClusterId(1, false, 1));
+        writeCheckpoint();
+    }
+
+    static byte[][] encodeArguments(String commandLine) {
+        return Stream.of(commandLine.split(" ", -1))
+                .map(text -> text.getBytes(UTF_8))
+                .toArray(byte[][]::new);
+    }
+
+    /** The request ID is "order-" and the write's sequence. */
+    void runWrite(long timeMillis, String commandLine) throws IOException {
+        runWrite(timeMillis, encodeArguments(commandLine));
+    }
+
+    void runWrite(long timeMillis, byte[][] arguments) throws IOException {
+        logChanges(
+                timeMillis,
+                engine.executeWrite(this, ("order-" + (sequence + 1)).getBytes(UTF_8), arguments, 1)
+                        .changes());
+    }
+
+    void logChanges(long timeMillis, List<RowChange> changes) throws IOException {
+        for (RowChange change : changes) {
+            if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
+                rows.subMap(change.key(), change.value()).clear();
+            } else {
+                rows.compute(change.key(), (_, row) -> Records.applyChangeToRow(row, change));
+            }
+        }
+        byte[] payload = new ShardWrite(0, ++sequence, changes).encodePayload(timeMillis);
+        if (isArchiving) {
+            archive.writeSegment(
+                    new SegmentName(0, sequence - 1, sequence),
+                    List.of(new ArchivedWrite(sequence, UPLOADER_TIME_MILLIS, payload)));
+        }
+    }
+
+    /** Begins a chain at the present sequence, with one part for each row. */
+    void writeCheckpoint() throws IOException {
+        firstSequence = sequence;
+        CheckpointName name = new CheckpointName(0, sequence, 1);
+        int partIndex = 0;
+        for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
+            archive.writePart(name, partIndex++, List.of(RowChange.createChange(row.getKey(), row.getValue())));
+        }
+        archive.writeIndex(name, new CheckpointIndex(List.copyOf(rows.keySet())));
+    }
+
+    PointName writePoint(long timeMillis) throws IOException {
+        return writePoint(pointNumber + 1, timeMillis);
+    }
+
+    PointName writePoint(long number, long timeMillis) throws IOException {
+        pointNumber = number;
+        PointName name = new PointName(number, timeMillis, PointName.Kind.CONSISTENT);
+        ShardChain chain = new ShardChain(0, firstSequence, sequence, List.of(), new ArchivedCheckpoint(1, 0, 0), 0);
+        archive.writePoint(
+                name, new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(chain), List.of(), 0));
+        return name;
+    }
+
+    @Override
+    public long getSequence() {
+        return sequence;
+    }
+
+    @Override
+    public @Nullable ByteBuffer findRecord(byte[] key) {
+        return Records.decodeRow(key, rows.get(key));
+    }
+
+    @Override
+    public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        for (Map.Entry<byte[], byte[]> row : rows.subMap(fromKey, toKey).entrySet()) {
+            if (!visitor.visitRow(row.getKey(), row.getValue())) {
+                return;
+            }
+        }
+    }
+}

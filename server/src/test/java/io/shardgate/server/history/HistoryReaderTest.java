@@ -1,0 +1,143 @@
+package io.shardgate.server.history;
+
+import static io.shardgate.storage.log.ShardWrite.NO_TIME;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shardgate.backup.format.ArchivedWrite;
+import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.DataCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryReaderTest implements HistoryReader.Listener {
+    private final List<DecodedWrite> writes = new ArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    private ArchivedShard shard;
+    private HistoryReader reader;
+
+    @BeforeEach
+    void startReader() throws IOException {
+        shard = new ArchivedShard(directory.resolve("archive"));
+        PointName baseName = shard.writePoint(10_000);
+        reader = HistoryReader.startAfterPoint(shard.archive, List.of(baseName), baseName, null, this);
+    }
+
+    @Test
+    void writeWithoutATimeMayBeSinceAnyTimeBeforeItsPoint() throws IOException {
+        shard.runWrite(NO_TIME, "SET {ann} sword");
+        shard.runWrite(15_000, "SET {ann} axe");
+        shard.writePoint(20_000);
+        reader.readNewPoints();
+
+        assertThat(writes).extracting(write -> write.time().mayBeSince(15_000)).containsExactly(true, true);
+        assertThat(writes).extracting(write -> write.time().mayBeSince(19_999)).containsExactly(true, false);
+        assertThat(writes).extracting(write -> write.time().mayBeSince(20_000)).containsExactly(false, false);
+    }
+
+    @Test
+    void erasureHasOnlyItsOwnRequestId() throws IOException {
+        shard.runWrite(11_000, "SET {ann} sword");
+        shard.runWrite(12_000, "ERASETAG ann");
+        shard.writePoint(20_000);
+        reader.readNewPoints();
+
+        assertThat(writes.getLast().requestIds()).containsExactly("order-2".getBytes(UTF_8));
+    }
+
+    @Test
+    void homeThatChangesNoKeyHasTheRequestId() throws IOException {
+        byte[] homeKey = "{shop}".getBytes(UTF_8);
+        DataCommand decide = CommitCommands.createDecide(
+                new CommitCommands.Attempt(RequestIds.generateUuidV7(1, new SplittableRandom(1)), homeKey, 1, 250),
+                parseCommand("TXN 3 REQUIREVERSION {shop} 0 2 INCR {ann}"),
+                parseCommand("TXN 3 REQUIREVERSION {shop} 0"),
+                new byte[] {0, 1},
+                new CommitDecision(homeKey, List.of(new CommitDecision.Participant("{ann}".getBytes(UTF_8), 1))),
+                List.of("*2\r\n:1\r\n*1\r\n:1\r\n".getBytes(UTF_8)));
+        shard.runWrite(11_000, decide.arguments());
+        shard.writePoint(20_000);
+        reader.readNewPoints();
+
+        assertThat(writes).singleElement().satisfies(write -> {
+            assertThat(write.requestIds()).containsExactly("order-1".getBytes(UTF_8));
+            assertThat(write.changes()).isEmpty();
+        });
+    }
+
+    @Test
+    void resumedReaderContinuesInAPointWhoseNumberWasUsedTwice() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.runWrite(12_000, "SET {ann} 2");
+        shard.writePoint(2, 20_000);
+        shard.runWrite(21_000, "SET {ann} 3");
+        PointName name = shard.writePoint(2, 30_000);
+
+        requireNonNull(HistoryReader.resumeAfterWrite(
+                        shard.archive, shard.archive.listPoints(), name, 0, 1, null, this))
+                .readNewPoints();
+
+        assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void readerFailsInAnArchiveThatWasStartedAgain() throws IOException {
+        shard.writePoint(20_000);
+        reader.readNewPoints();
+        Files.move(directory.resolve("archive"), directory.resolve("lost"));
+        new ArchivedShard(directory.resolve("archive")).writePoint(30_000);
+
+        assertThatThrownBy(reader::readNewPoints)
+                .isInstanceOf(DamagedArchiveException.class)
+                .hasMessageContaining("2-20000");
+    }
+
+    @Test
+    void readerContinuesAfterAnUnmount() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.writePoint(20_000);
+        Files.move(directory.resolve("archive"), directory.resolve("unmounted"));
+        assertThatThrownBy(reader::readNewPoints)
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(DamagedArchiveException.class);
+
+        Files.move(directory.resolve("unmounted"), directory.resolve("archive"));
+        reader.readNewPoints();
+
+        assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(1L);
+    }
+
+    @Override
+    public void handleEntry(PointName point, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+        if (write != null) {
+            writes.add(write);
+        }
+    }
+
+    @Override
+    public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
+        throw new AssertionError("unexpected gap after previousSequence=" + previousSequence);
+    }
+
+    private static DataCommand parseCommand(String commandLine) {
+        return CommandTable.parseCommand(ArchivedShard.encodeArguments(commandLine));
+    }
+}

@@ -1,0 +1,138 @@
+package io.shardgate.server.history;
+
+import static io.shardgate.storage.log.ShardWrite.NO_TIME;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.protocol.Slots;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TagHistoryTest {
+    private final List<DecodedWrite> laterWrites = new ArrayList<>();
+    private ArchivedShard shard;
+
+    @BeforeEach
+    void createShard(@TempDir Path directory) throws IOException {
+        shard = new ArchivedShard(directory);
+        shard.runWrite(5_000, "SET {ann} gold");
+        shard.writePoint(10_000);
+    }
+
+    @Test
+    void timeInTheLogDecidesEachWrite() throws IOException {
+        shard.runWrite(12_000, "SET {ann} sword");
+        shard.runWrite(15_000, "SET {bob} shield");
+        shard.runWrite(14_000, "SET {ann} axe");
+        shard.runWrite(16_000, "DEL {ann}");
+        shard.writePoint(20_000);
+
+        assertThat(readValues(11_999)).containsExactly("gold");
+        assertThat(laterWrites).hasSize(3);
+        assertThat(readValues(12_000)).containsExactly("sword");
+        assertThat(readValues(14_500)).containsExactly("axe");
+        assertThat(laterWrites).extracting(DecodedWrite::time).containsExactly(new WriteTime(16_000, 16_000));
+        assertThat(readValues(16_000)).isEmpty();
+    }
+
+    @Test
+    void writeWithoutATimeIsDecidedOnlyByThePointsAroundIt() throws IOException {
+        shard.runWrite(NO_TIME, "SET {bob} shield");
+        shard.writePoint(20_000);
+        shard.runWrite(NO_TIME, "SET {ann} sword");
+        shard.writePoint(30_000);
+
+        assertThat(readValues(15_000)).containsExactly("gold");
+        assertThat(readValues(20_000)).containsExactly("gold");
+        assertThat(laterWrites).extracting(DecodedWrite::time).containsExactly(new WriteTime(20_000, 30_000));
+        assertThatThrownBy(() -> readValues(25_000))
+                .hasMessageContaining("use 1970-01-01T00:00:20Z to undo it, or 1970-01-01T00:00:30Z to keep it");
+        assertThat(readValues(30_000)).containsExactly("sword");
+    }
+
+    @Test
+    void timeThatAWrongClockHasMadeAmbiguousIsRefused() throws IOException {
+        shard.writePoint(20_000);
+        shard.runWrite(NO_TIME, "DEL {ann}");
+        shard.writePoint(11_000);
+        shard.writePoint(21_000);
+
+        assertThatThrownBy(() -> readValues(15_000))
+                .hasMessageContaining("a wrong clock has dated point=3 before point=2");
+        assertThat(readValues(10_000)).containsExactly("gold");
+    }
+
+    @Test
+    void writeToAnotherTagOfTheSameSlotIsATrade() throws IOException {
+        int slot = Slots.computeSlot("ann".getBytes(UTF_8));
+        String otherKey = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "p" + index)
+                .filter(key -> Slots.computeSlot(key.getBytes(UTF_8)) == slot)
+                .findFirst()
+                .orElseThrow();
+        shard.runWrite(12_000, "TXN 2 DEL {ann} 3 SET " + otherKey + " gold");
+        shard.runWrite(13_000, "TXN 3 SET {ann}:a 1 3 SET {ann}:b 1");
+        shard.writePoint(20_000);
+
+        assertThat(readValues(11_000)).containsExactly("gold");
+        assertThat(laterWrites).extracting(DecodedWrite::isTrade).containsExactly(true, false);
+        assertThat(laterWrites.getFirst().otherKeys()).containsExactly(otherKey.getBytes(UTF_8));
+    }
+
+    @Test
+    void laterGapAndUnarchivedWritesAreKnown() throws IOException {
+        shard.writePoint(20_000);
+        shard.isArchiving = false;
+        shard.runWrite(22_000, "DEL {ann}");
+        TagHistory history = readHistory(15_000);
+        assertThat(history.hasReached(0, shard.getSequence())).isFalse();
+        assertThat(history.findLaterGap()).isEmpty();
+
+        shard.writeCheckpoint();
+        shard.writePoint(30_000);
+        history.readNewPoints();
+
+        assertThat(history.hasReached(0, shard.getSequence())).isTrue();
+        assertThat(history.findLaterGap()).get().asString().contains("from sequence=2 to sequence=2");
+    }
+
+    @Test
+    void onlyTheBytesThatTheTagStillHasCountTowardItsLimit() throws IOException {
+        String value = "x".repeat(8 << 20);
+        long valueCount = TagHistory.MAX_TAG_BYTES / value.length() + 1;
+        for (int index = 0; index < valueCount; index++) {
+            shard.runWrite(11_000, "SET {ann} " + value);
+        }
+        shard.writePoint(20_000);
+        for (int index = 0; index < valueCount; index++) {
+            shard.runWrite(21_000, "SET {ann}:" + index + " " + value);
+        }
+        shard.writePoint(30_000);
+
+        assertThat(readValues(20_000)).hasSize(1);
+        assertThatThrownBy(() -> readValues(30_000)).hasMessageContaining("exceed maxBytes=");
+    }
+
+    private TagHistory readHistory(long timeMillis) throws IOException {
+        laterWrites.clear();
+        TagHistory history = new TagHistory(
+                shard.archive, HashTag.parseTag("ann"), Instant.ofEpochMilli(timeMillis), laterWrites::add);
+        history.readNewPoints();
+        return history;
+    }
+
+    private List<String> readValues(long timeMillis) throws IOException {
+        return readHistory(timeMillis).readKeys().stream()
+                .map(change -> new String(((KeyChange.StringValue) change).value(), UTF_8))
+                .toList();
+    }
+}
