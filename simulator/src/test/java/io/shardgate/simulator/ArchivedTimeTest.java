@@ -13,6 +13,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The times of the archive's writes and points, whichever single clock is wrong. */
 class ArchivedTimeTest {
@@ -56,6 +57,22 @@ class ArchivedTimeTest {
 
         assertThat(readWriteTime(backup, sequence))
                 .isBetween(startMillis - ROUNDING_MILLIS, endMillis + ROUNDING_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-120_000, 120_000})
+    void pointHasTheTimeOfItsCut(long coordinatorOffsetMillis) throws IOException {
+        Scenario scenario = new Scenario(2, 2);
+        ArchiveFixture backup = new ArchiveFixture(scenario);
+        scenario.cluster
+                .getCoordinators()
+                .forEach(host -> restartWithClockOffset(scenario, host, coordinatorOffsetMillis));
+
+        long startMillis = getTrueTimeMillis(scenario);
+        backup.waitForRestorePoint();
+
+        assertThat(backup.archive.listPoints().getLast().timeMillis())
+                .isBetween(startMillis, getTrueTimeMillis(scenario));
     }
 
     @Test

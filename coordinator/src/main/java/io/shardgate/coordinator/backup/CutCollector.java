@@ -76,7 +76,7 @@ final class CutCollector {
                 pass.cuts,
                 context.state.getPoolCatalog().pools(),
                 context.listShardIds(),
-                pass.timeMillis,
+                pass.getTimeMillis(),
                 pass.isComplete(),
                 isConsistent);
         context.coordinator.writer.runWhenDurable(() -> context.scheduleTask(0, () -> callback.accept(cut)));

@@ -23,7 +23,7 @@ final class CutPass {
 
     final NavigableMap<Integer, GroupCut> cuts = new TreeMap<>();
     final long startMillis;
-    final long timeMillis;
+    private final long wallClockMillis;
     private final BackupContext context;
     private final long maxHoldNanos;
     private final boolean needsFollowers;
@@ -33,6 +33,9 @@ final class CutPass {
     private final Set<Integer> confirmedGroupIds = new HashSet<>();
     private final long requestId;
     private boolean isSwitching;
+
+    /** The latest start of this pass by the clocks of any group, or 0. */
+    private long groupTimeMillis;
 
     private CutPass(BackupContext context, long maxHoldNanos, boolean needsFollowers, Consumer<CutPass> endListener) {
         this.context = context;
@@ -44,7 +47,7 @@ final class CutPass {
                 .filter(Group::isServing)
                 .count();
         this.startMillis = context.getMillis();
-        this.timeMillis = context.coordinator.getWallClockMillis();
+        this.wallClockMillis = context.coordinator.getWallClockMillis();
         this.requestId = context.openRequest(CutReply.class, this::handleReply);
     }
 
@@ -64,6 +67,11 @@ final class CutPass {
     /** Returns whether a primary has refused to hold its commits, or would have. */
     boolean isSwitching() {
         return isSwitching;
+    }
+
+    /** Returns the Unix time of this pass's start. The members' clocks outvote a wrong one of the coordinator. */
+    long getTimeMillis() {
+        return groupTimeMillis == 0 ? wallClockMillis : groupTimeMillis;
     }
 
     boolean hasAllReplies() {
@@ -93,6 +101,11 @@ final class CutPass {
             confirmedGroupIds.add(reply.groupId());
         } else {
             cuts.put(reply.groupId(), reply.cut());
+        }
+        if (reply.minTimeMillis() != 0) {
+            long minStartMillis = reply.minTimeMillis() - (context.getMillis() - startMillis);
+            groupTimeMillis = Math.max(
+                    groupTimeMillis, Math.max(minStartMillis, Math.min(wallClockMillis, reply.maxTimeMillis())));
         }
         isSwitching |= reply.isSwitching();
         boolean lacksOnlyStoppedGroups = servingGroupCount < terms.size() && cuts.size() == servingGroupCount;

@@ -30,6 +30,8 @@ public sealed interface BackupMessage extends Message {
      *
      * @param cut present on a serving primary
      * @param isSwitching a shard of the group is changing its owner, so the primary holds no commit
+     * @param minTimeMillis the median of the members' clocks, or 0 unless a primary has two clocks
+     * @param maxTimeMillis the latest of those clocks, or 0
      */
     @Tag(value = 483, level = 4)
     record CutReply(
@@ -37,7 +39,9 @@ public sealed interface BackupMessage extends Message {
             @Tag(2) int groupId,
             @Tag(3) long term,
             @Tag(4) @Nullable GroupCut cut,
-            @Tag(5) boolean isSwitching)
+            @Tag(5) boolean isSwitching,
+            @Tag(20) long minTimeMillis,
+            @Tag(21) long maxTimeMillis)
             implements BackupMessage {}
 
     /** The committed state of each shard of which a group has a store, including those that it imports. */

@@ -1,5 +1,6 @@
 package io.shardgate.storage.backup;
 
+import io.shardgate.core.clock.GroupTime;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.GroupCut;
@@ -52,12 +53,7 @@ final class CutResponder {
         Primary primary = roles.findServingPrimary();
         boolean isSwitching = moves != null && isSwitching(moves);
         if (primary != null || member.isVerified()) {
-            sender.sendMessage(new CutReply(
-                    request.requestId(),
-                    member.getGroupId(),
-                    member.getTerm(),
-                    primary == null ? null : createCut(),
-                    isSwitching));
+            sender.sendMessage(createReply(request, primary, isSwitching));
         }
         if (primary == null || isSwitching || request.maxHoldNanos() == 0) {
             releaseCommits();
@@ -68,6 +64,27 @@ final class CutResponder {
             primary.holdCommits();
             holdTimer.restartTimer(Math.max(0, request.maxHoldNanos()));
         }
+    }
+
+    private CutReply createReply(CutRequest request, @Nullable Primary primary, boolean isSwitching) {
+        long minTimeMillis = 0;
+        long maxTimeMillis = 0;
+        if (primary != null) {
+            GroupTime time = primary.getGroupClock().getTime();
+            if (time.clockCount() >= 2) {
+                long ageMillis = primary.getGroupClock().getTimeAgeMillis();
+                minTimeMillis = time.deadlineBaseMillis() + ageMillis;
+                maxTimeMillis = time.latestMillis() + ageMillis;
+            }
+        }
+        return new CutReply(
+                request.requestId(),
+                data.member().getGroupId(),
+                data.member().getTerm(),
+                primary == null ? null : createCut(),
+                isSwitching,
+                minTimeMillis,
+                maxTimeMillis);
     }
 
     private void releaseCommits() {
