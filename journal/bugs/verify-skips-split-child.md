@@ -9,7 +9,12 @@ had abandoned, the writes between a point and the next checkpoint, which the fee
 and the writes before each new checkpoint, continues after a gap, and says when it stops at 100 problems. Checking each point's own chains would take
 quadratic time.
 
+The simulator then showed a false report in one of 223 seeds: a chain began again after a gap, that point's write failed, and the next point already had
+the checkpoint. A new chain now gets its checkpoint only after a written point. Between a point of release 0.3.0 and a new checkpoint, the verifier
+therefore reports only altered segments.
+
 **Cost.** The check reads those further objects.
 
-**Test.** In `ArchiveIntegrityTest`: `verifierChecksBothChildrenOfASplit`, `verifierChecksEachHistoryOfACheckpoint` and
-`verifierNamesEachMissingSegmentBetweenAndWithinChains`.
+**Test.** In `ArchiveIntegrityTest`: `verifierChecksBothChildrenOfASplit`, `verifierChecksEachHistoryOfACheckpoint`,
+`verifierNamesEachMissingSegmentBetweenAndWithinChains`, `verifierReadsIncompletePointsAndTheirSegments` and `verifierSaysThatItHasStoppedAtItsLimit`.
+Each random simulation with a backup ends with the verifier.

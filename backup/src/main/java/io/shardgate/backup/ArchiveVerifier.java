@@ -36,18 +36,19 @@ public final class ArchiveVerifier {
     /** The names of the segments and checkpoints that were read for one root shard and its descendants. */
     private final Set<Record> readNames = new HashSet<>();
 
+    private final Map<Integer, PointName> lastSuspectPoints = new TreeMap<>();
     private final Set<PointName> expiredPoints = new HashSet<>();
     private long objectCount;
 
-    /** {@code points} are the restorable ones. Each problem names an object. */
+    /** {@code points} are the restorable ones. Each problem names an object or a point. */
     public record Result(List<PointName> points, long objectCount, List<String> problems) {}
 
     /** Each chain of one history is a prefix of the longest. */
     private record History(
             int shardId, long firstSequence, @Nullable ArchivedCheckpoint checkpoint, List<SequenceRange> lostRanges) {}
 
-    /** The chain's objects must exist until {@code lastPoint} expires. */
-    private record LongestChain(ShardChain chain, PointName lastPoint) {
+    /** The chain's objects must exist until {@code lastPoint} expires. With {@code mayHaveGaps}, some were never uploaded. */
+    private record LongestChain(ShardChain chain, PointName lastPoint, boolean mayHaveGaps) {
         int getRootId() {
             return ShardIds.getRootId(chain.shardId());
         }
@@ -72,12 +73,14 @@ public final class ArchiveVerifier {
                 .values()) {
             readNames.clear();
             for (LongestChain chain : relatedChains) {
-                verifyChain(new ChainReader(archive, chain.chain()), chain.lastPoint());
+                verifyChain(chain);
             }
         }
         if (problems.size() >= MAX_PROBLEM_COUNT) {
             problems.add("the check has stopped after " + problems.size() + " problems");
         }
+        lastSuspectPoints.forEach((shardId, name) -> problems.add("a scrub has found differing stores of shardId="
+                + shardId + ", so the points up to " + name.formatName() + " may have wrong rows of it"));
         return new Result(
                 names.stream()
                         .filter(name -> name.kind() != PointName.Kind.INCOMPLETE)
@@ -94,7 +97,10 @@ public final class ArchiveVerifier {
                     .findFirst()
                     .orElse(null);
             if (point != null) {
-                point.shards().forEach(chain -> addChain(chain, name));
+                point.shards().forEach(chain -> addChain(chain, name, false));
+                point.shards().stream()
+                        .filter(ShardChain::hasSuspectCheckpoint)
+                        .forEach(chain -> lastSuspectPoints.put(chain.shardId(), name));
                 if (previous != null && previous.backupId() == point.backupId() && hasSolePredecessor(names, index)) {
                     addWritesBeforeCheckpoints(previous, names.get(index - 1), point);
                 }
@@ -120,17 +126,19 @@ public final class ArchiveVerifier {
                     .findFirst()
                     .orElse(Long.MAX_VALUE);
             if (chain.checkpoint() != null && sequence < chain.firstSequence()) {
+                // Release 0.3.0 may have failed to write the point that shows the gap.
                 addChain(
                         new ShardChain(chain.shardId(), sequence, chain.firstSequence(), chain.lostRanges(), null, 0),
-                        previousName);
+                        previousName,
+                        point.retention() == null);
             }
         }
     }
 
-    private void addChain(ShardChain chain, PointName point) {
+    private void addChain(ShardChain chain, PointName point, boolean mayHaveGaps) {
         chains.merge(
                 new History(chain.shardId(), chain.firstSequence(), chain.checkpoint(), chain.lostRanges()),
-                new LongestChain(chain, point),
+                new LongestChain(chain, point, mayHaveGaps),
                 (earlier, later) -> chain.sequence() >= earlier.chain().sequence() ? later : earlier);
     }
 
@@ -150,8 +158,10 @@ public final class ArchiveVerifier {
         }
     }
 
-    private void verifyChain(ChainReader reader, PointName point) throws IOException {
-        ShardChain chain = reader.chain();
+    private void verifyChain(LongestChain longest) throws IOException {
+        ShardChain chain = longest.chain();
+        PointName point = longest.lastPoint();
+        ChainReader reader = new ChainReader(archive, chain);
         if (chain.checkpoint() != null) {
             CheckpointName checkpoint = reader.getCheckpointName();
             verifyOnce(checkpoint, point, () -> {
@@ -171,7 +181,7 @@ public final class ArchiveVerifier {
                         reader.listSegments(chain.firstSequence()), chain.firstSequence(), gaps::add))) {
             verifyOnce(slice.segment(), point, () -> readObject(point, () -> reader.readSlice(slice)));
         }
-        for (SegmentName gap : gaps) {
+        for (SegmentName gap : longest.mayHaveGaps() ? List.<SegmentName>of() : gaps) {
             recordFailure(point, archive.createMissingException(gap.formatPath()));
         }
     }

@@ -29,6 +29,9 @@ public final class ShardChains {
 
     private final Map<Integer, UploadedCheckpoint> pendingCheckpoints = new HashMap<>();
 
+    private final Map<Integer, Long> differenceIndexes = new HashMap<>();
+    private boolean arePublished = true;
+
     public ShardChains(List<ShardChain> initialChains) {
         initialChains.forEach(chain -> chains.put(chain.shardId(), chain));
     }
@@ -44,6 +47,16 @@ public final class ShardChains {
     /** Returns whether an uploaded checkpoint waits for the chain to reach its sequence. */
     public boolean hasPendingCheckpoint(int shardId) {
         return pendingCheckpoints.containsKey(shardId);
+    }
+
+    /** Returns that of the shard's last cut, or -1 before the first. */
+    public long getDifferenceIndex(int shardId) {
+        return differenceIndexes.getOrDefault(shardId, -1L);
+    }
+
+    /** A new chain gets its checkpoint only after a point has shown it without one, which tells a gap from a missing segment. */
+    public void setPublished(boolean arePublished) {
+        this.arePublished = arePublished;
     }
 
     /** Makes the chains those of {@code shardIds}. A child begins with the chain and the uploads of its ancestor. */
@@ -64,6 +77,7 @@ public final class ShardChains {
                 .removeIf(formerId -> !shardIds.contains(formerId)
                         && shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, formerId)));
         pendingCheckpoints.keySet().retainAll(chains.keySet());
+        differenceIndexes.keySet().retainAll(chains.keySet());
     }
 
     public void addRange(UploadedRange range) {
@@ -89,6 +103,8 @@ public final class ShardChains {
             pendingRanges.remove(cut.shardId());
             pendingCheckpoints.remove(cut.shardId());
         }
+        differenceIndexes.put(cut.shardId(), cut.differenceIndex());
+        chains.computeIfPresent(cut.shardId(), (_, advanced) -> advanced.applyDifference(cut.differenceIndex()));
     }
 
     private @Nullable ShardChain extendChain(ShardChain chain, ShardChain cut) {
@@ -125,7 +141,7 @@ public final class ShardChains {
 
     private ShardChain adoptCheckpoint(ShardChain chain) {
         UploadedCheckpoint uploaded = pendingCheckpoints.get(chain.shardId());
-        if (uploaded == null) {
+        if (uploaded == null || (chain.checkpoint() == null && !arePublished)) {
             return chain;
         }
         // One that the next cut has not reached either belongs to a history that a rollback has undone.

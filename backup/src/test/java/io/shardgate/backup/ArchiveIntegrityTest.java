@@ -187,6 +187,32 @@ class ArchiveIntegrityTest {
     }
 
     @Test
+    void verifierReadsIncompletePointsAndTheirSegments() throws IOException {
+        SegmentName segment = writeSegment(0, 0, 1);
+        writePoint(PointName.Kind.INCOMPLETE, new ShardChain(0, 0, 0, List.of(), null, 0));
+        writePoint(PointName.Kind.INCOMPLETE, new ShardChain(0, 0, 1, List.of(), null, 0));
+        writePoint(writeChain(1, 1));
+        String pointPath = "points/" + archive.listPoints().getFirst().formatName();
+        Files.write(fileSystem.resolve("1").resolve(pointPath), new byte[1]);
+        deleteSegment(segment);
+        assertThat(listProblems())
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains(pointPath),
+                        problem -> assertThat(problem).contains(segment.formatPath()));
+    }
+
+    @Test
+    void verifierSaysThatItHasStoppedAtItsLimit() throws IOException {
+        for (int index = 0; index < 110; index++) {
+            Files.write(
+                    Files.createDirectories(fileSystem.resolve("1/points"))
+                            .resolve(new PointName(index + 1, 1, PointName.Kind.CONSISTENT).formatName()),
+                    new byte[1]);
+        }
+        assertThat(listProblems()).hasSize(101).last().asString().contains("stopped after 100 problems");
+    }
+
+    @Test
     void fullArchiveOpensAndExpires() throws IOException {
         for (int index = 0; index < 4; index++) {
             writePoint(writeChain(1, 1));
@@ -230,9 +256,20 @@ class ArchiveIntegrityTest {
     }
 
     private void writePoint(ShardChain... chains) throws IOException {
+        writePoint(PointName.Kind.CONSISTENT, chains);
+    }
+
+    private void writePoint(PointName.Kind kind, ShardChain... chains) throws IOException {
         pointNumber++;
         archive.writePoint(
-                new PointName(pointNumber, pointNumber * 1_000, PointName.Kind.CONSISTENT),
-                new RestorePoint(1, FormatLevels.BACKUP, List.of(), List.of(chains), List.of(), 0));
+                new PointName(pointNumber, pointNumber * 1_000, kind),
+                new RestorePoint(
+                        1,
+                        FormatLevels.BACKUP,
+                        List.of(),
+                        List.of(chains),
+                        List.of(),
+                        0,
+                        RestorePoint.RetentionRule.fromSettings(SETTINGS)));
     }
 }

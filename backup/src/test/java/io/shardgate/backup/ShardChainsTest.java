@@ -32,6 +32,16 @@ class ShardChainsTest {
     }
 
     @Test
+    void newChainGetsItsCheckpointOnlyAfterAPointHasShownTheGap() {
+        advanceChain(20, true);
+        chains.setPublished(false);
+        chains.addCheckpoint(0, 20, CHECKPOINT);
+        assertThat(advanceChain(20, true).checkpoint()).isNull();
+        chains.setPublished(true);
+        assertThat(advanceChain(20, true).checkpoint()).isEqualTo(CHECKPOINT);
+    }
+
+    @Test
     void restartSkipAtTheEndKeepsTheChain() {
         chains.addRange(new UploadedRange(0, 100, 102, 1));
         assertThat(advanceChain(102, true, SequenceRange.createRestartRange(10, 100))

@@ -89,8 +89,29 @@ public record RestorePoint(
                                     checkpoint.timeMillis(),
                                     checkpoint.ancestorLevel()
                                             + ShardIds.getDepth(descendantId)
-                                            - ShardIds.getDepth(shardId)),
+                                            - ShardIds.getDepth(shardId),
+                                    checkpoint.differenceIndex(),
+                                    checkpoint.isSuspect()),
                     segmentBytes);
+        }
+
+        public boolean hasSuspectCheckpoint() {
+            return checkpoint != null && checkpoint.isSuspect();
+        }
+
+        /** Marks the checkpoint as suspect, unless its upload began after the scrub at {@code differenceIndex}, or that is 0. */
+        public ShardChain applyDifference(long differenceIndex) {
+            if (checkpoint == null || differenceIndex == 0 || differenceIndex == checkpoint.differenceIndex()) {
+                return this;
+            }
+            ArchivedCheckpoint suspect = new ArchivedCheckpoint(
+                    checkpoint.checkpointId(),
+                    checkpoint.byteCount(),
+                    checkpoint.timeMillis(),
+                    checkpoint.ancestorLevel(),
+                    checkpoint.differenceIndex(),
+                    true);
+            return new ShardChain(shardId, firstSequence, sequence, lostRanges, suspect, segmentBytes);
         }
 
         /** Returns {@code otherSequence} if it is in this history, and otherwise the last sequence before it that is. */
@@ -113,14 +134,18 @@ public record RestorePoint(
      * {@code byteCount} is the size of the uncompressed rows.
      *
      * @param ancestorLevel the number of splits between the shard that was uploaded and that of the chain
+     * @param differenceIndex that of the shard's last cut before the upload
+     * @param isSuspect a later scrub has found differing stores, so the uploaded one may have been wrong
      */
     public record ArchivedCheckpoint(
             @Tag(1) long checkpointId,
             @Tag(2) long byteCount,
             @Tag(3) long timeMillis,
-            @Tag(4) int ancestorLevel) {
+            @Tag(4) int ancestorLevel,
+            @Tag(20) long differenceIndex,
+            @Tag(21) boolean isSuspect) {
         public ArchivedCheckpoint(long checkpointId, long byteCount, long timeMillis) {
-            this(checkpointId, byteCount, timeMillis, 0);
+            this(checkpointId, byteCount, timeMillis, 0, 0, false);
         }
     }
 

@@ -99,12 +99,14 @@ final class BackupRun {
             uploadedIndexes.keySet().removeIf(context.state::isRemoved);
             List<ShardChain> shards = chains.listChains();
             Map<Integer, Long> indexes = new TreeMap<>(uploadedIndexes);
+            chains.setPublished(false);
             catalog.writePoint(
                     cut,
                     chooseKind(shards),
                     shards,
                     indexes,
                     () -> {
+                        chains.setPublished(true);
                         archivedIndexes = indexes;
                         cut.groups().forEach((groupId, groupCut) -> {
                             if (getArchivedIndex(groupId) == groupCut.commitIndex()) {
@@ -125,7 +127,11 @@ final class BackupRun {
                             .equals(cut.shardIds())) {
                 return PointName.Kind.INCOMPLETE;
             }
-            return cut.isConsistent() && failure.isEmpty() ? PointName.Kind.CONSISTENT : PointName.Kind.INCONSISTENT;
+            return cut.isConsistent()
+                            && failure.isEmpty()
+                            && shards.stream().noneMatch(ShardChain::hasSuspectCheckpoint)
+                    ? PointName.Kind.CONSISTENT
+                    : PointName.Kind.INCONSISTENT;
         }
 
         String describeCutProblem() {

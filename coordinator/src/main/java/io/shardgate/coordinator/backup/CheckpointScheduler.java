@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.backup.ShardChains;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
@@ -18,7 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Runs at most one checkpoint upload in each group, first for the shards that have none. */
+/** Runs at most one checkpoint upload in each group, first for the shards that have none or a suspect one. */
 final class CheckpointScheduler {
     private static final long MAX_AGE_MILLIS = 24 * 3_600_000L;
 
@@ -63,7 +65,11 @@ final class CheckpointScheduler {
 
     private boolean isMissing(int shardId) {
         ShardChain chain = chains.findChain(shardId);
-        return chain == null || (chain.checkpoint() == null && !chains.hasPendingCheckpoint(shardId));
+        return chain == null || (needsCheckpoint(chain) && !chains.hasPendingCheckpoint(shardId));
+    }
+
+    private static boolean needsCheckpoint(ShardChain chain) {
+        return chain.checkpoint() == null || chain.hasSuspectCheckpoint();
     }
 
     private void startNextUpload(Group group) {
@@ -72,27 +78,30 @@ final class CheckpointScheduler {
         }
         group.getShardIds().stream()
                 .filter(shardId -> !failedShardIds.contains(shardId) && !chains.hasPendingCheckpoint(shardId))
+                .filter(shardId -> chains.getDifferenceIndex(shardId) >= 0)
                 .flatMap(shardId -> Stream.ofNullable(chains.findChain(shardId)))
                 .filter(chain -> isDue(chain) && !runningShardIdsByGroupId.containsValue(chain.shardId()))
-                .min(Comparator.comparingLong(chain ->
-                        chain.checkpoint() == null ? 0 : chain.checkpoint().timeMillis()))
+                .min(Comparator.comparingLong(chain -> needsCheckpoint(chain)
+                        ? 0
+                        : requireNonNull(chain.checkpoint()).timeMillis()))
                 .ifPresent(chain -> {
                     runningShardIdsByGroupId.put(group.id, chain.shardId());
+                    long differenceIndex = chains.getDifferenceIndex(chain.shardId());
                     new GroupUpload(
                                     context,
                                     group,
                                     group.getAllocatedTerm(),
-                                    new CheckpointContent(chain.shardId(), chain.sequence()),
-                                    reply -> handleEnd(group, chain.shardId(), reply))
+                                    new CheckpointContent(chain.shardId(), chain.sequence(), differenceIndex),
+                                    reply -> handleEnd(group, chain.shardId(), differenceIndex, reply))
                             .startUpload();
                 });
     }
 
     private boolean isDue(ShardChain chain) {
-        ArchivedCheckpoint checkpoint = chain.checkpoint();
-        if (checkpoint == null) {
+        if (needsCheckpoint(chain)) {
             return true;
         }
+        ArchivedCheckpoint checkpoint = requireNonNull(chain.checkpoint());
         long ageMillis = Math.abs(context.coordinator.getWallClockMillis() - checkpoint.timeMillis());
         boolean isLogLarger = chain.segmentBytes() > checkpoint.byteCount()
                 && ageMillis > MIN_AGE_INTERVAL_COUNT * context.settings.intervalMillis();
@@ -100,7 +109,7 @@ final class CheckpointScheduler {
                 && (isLogLarger || ageMillis > Math.min(MAX_AGE_MILLIS, context.settings.retentionMillis()));
     }
 
-    private void handleEnd(Group group, int shardId, UploadReply reply) {
+    private void handleEnd(Group group, int shardId, long differenceIndex, UploadReply reply) {
         runningShardIdsByGroupId.remove(group.id);
         boolean wasMissing = isMissing(shardId);
         if (reply.state() == UploadState.COMPLETED) {
@@ -110,7 +119,12 @@ final class CheckpointScheduler {
                     shardId,
                     range.lastSequence(),
                     new ArchivedCheckpoint(
-                            reply.uploadId(), range.byteCount(), context.coordinator.getWallClockMillis()));
+                            reply.uploadId(),
+                            range.byteCount(),
+                            context.coordinator.getWallClockMillis(),
+                            0,
+                            differenceIndex,
+                            false));
         } else {
             failedShardIds.add(shardId);
             problemsByShardId.put(shardId, reply.problem());

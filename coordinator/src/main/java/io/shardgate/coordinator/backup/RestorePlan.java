@@ -78,8 +78,14 @@ final class RestorePlan {
                 .filter(shardId -> !ShardIds.isRoot(shardId))
                 .toList();
         for (int index = 0; index < childIds.size(); index++) {
+            int childId = childIds.get(index);
+            List<Integer> allowedGroupIds = pools.catalog().pools().stream()
+                    .filter(pool -> pool.containsShard(childId))
+                    .map(PoolDefinition::initialGroupIds)
+                    .findFirst()
+                    .orElse(groupIds);
             entries.add(new StoredMetadata.ShardRecord(
-                    new ShardRoute(childIds.get(index), 1, groupIds.get(index % groupIds.size()))));
+                    new ShardRoute(childId, 1, allowedGroupIds.get(index % allowedGroupIds.size()))));
         }
         return entries;
     }

@@ -50,11 +50,17 @@ public sealed interface BackupMessage extends Message {
             @Tag(2) long commitIndex,
             @Tag(3) List<ShardCut> shards) {}
 
+    /** {@code differenceIndex} is the log index of the last scrub that found differing stores of the shard in this group, or 0. */
     record ShardCut(
             @Tag(1) int shardId,
             @Tag(2) long sequence,
             @Tag(3) List<SequenceRange> lostRanges,
-            @Tag(4) boolean isOwner) {
+            @Tag(4) boolean isOwner,
+            @Tag(5) long differenceIndex) {
+        public ShardCut(int shardId, long sequence, List<SequenceRange> lostRanges, boolean isOwner) {
+            this(shardId, sequence, lostRanges, isOwner, 0);
+        }
+
         /** Returns whether anything but skips has followed {@code previousSequence}. */
         public boolean hasWriteAfter(long previousSequence) {
             return SequenceRange.skipRanges(lostRanges, previousSequence) < sequence;
@@ -82,9 +88,12 @@ public sealed interface BackupMessage extends Message {
     @Tag(1)
     record LogContent(@Tag(1) long firstIndex, @Tag(2) long lastIndex) implements UploadContent {}
 
-    /** The rows of a shard at {@code minSequence} or later. The upload's ID becomes the checkpoint's. */
+    /** The rows of a shard at {@code minSequence} or later, from a member that has committed {@code minIndex}. The upload's ID becomes the checkpoint's. */
     @Tag(2)
-    record CheckpointContent(@Tag(1) int shardId, @Tag(2) long minSequence) implements UploadContent {}
+    record CheckpointContent(
+            @Tag(1) int shardId,
+            @Tag(2) long minSequence,
+            @Tag(3) long minIndex) implements UploadContent {}
 
     /**
      * The progress of an upload.

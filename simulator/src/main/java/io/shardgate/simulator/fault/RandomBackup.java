@@ -2,6 +2,8 @@ package io.shardgate.simulator.fault;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
+import io.shardgate.backup.ArchiveVerifier;
+import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.BackupStatus;
@@ -10,9 +12,11 @@ import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -78,5 +82,22 @@ public final class RandomBackup {
                     : Optional.of("the backup has not recovered: " + status);
         });
         checker.checkRemainingPoints();
+        verifyArchive();
+    }
+
+    /** Every point has restored the right rows, so the verifier must name no object. */
+    private void verifyArchive() {
+        try {
+            ClusterArchive archive = new ClusterArchive(
+                    cluster.getArchive(), cluster.fetchStatus().clusterId());
+            List<String> problems = ArchiveVerifier.verifyArchive(archive, _ -> {}).problems().stream()
+                    .filter(problem -> problem.contains("object="))
+                    .toList();
+            if (!problems.isEmpty()) {
+                throw new InvariantViolation("IntactArchive", problems.toString());
+            }
+        } catch (IOException e) {
+            throw new InvariantViolation("IntactArchive", String.valueOf(e.getMessage()), e);
+        }
     }
 }

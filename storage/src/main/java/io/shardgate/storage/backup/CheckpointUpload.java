@@ -63,7 +63,8 @@ final class CheckpointUpload extends Upload {
         ShardReplica replica = findIntactReplica();
         if (!checkMember() || replica == null) {
             failWithoutStore();
-        } else if (replica.getCommittedSequence() < content.minSequence()) {
+        } else if (replica.getCommittedSequence() < content.minSequence()
+                || context.data().state().getCommitIndex() < content.minIndex()) {
             waitForCommit();
         } else {
             replica.retainStore();

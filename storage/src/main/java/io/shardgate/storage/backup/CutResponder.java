@@ -117,7 +117,8 @@ final class CutResponder {
                         shard.getShardId(),
                         shard.getSequence(),
                         shard.getLostRanges(),
-                        shard.getPhase().isOwner()));
+                        shard.getPhase().isOwner(),
+                        shard.getScrubResult().lastDifferenceIndex()));
             }
         }
         return new GroupCut(data.member().getTerm(), data.state().getCommitIndex(), shards);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis when three digests were last equal, or 0
  * @param isDisputed a scrub found different digests without a majority of independent stores, and that dispute has not ended
  * @param differenceIndex the log index of the last ScrubEnd if its digests differ, or 0
+ * @param lastDifferenceIndex the last {@code differenceIndex} other than 0, which tells the backup to replace its checkpoint
  * @param changeIndex the log index at which {@code isDisputed} or {@code decision} last changed, or 0
  * @param decision that of the open dispute, or of the last one that has ended
  */
@@ -24,8 +25,10 @@ public record ScrubResult(
         @Tag(5) long changeIndex,
 
         @Tag(value = 72, level = ShardDispute.DECISION_FORMAT_LEVEL) @Nullable
-        Decision decision) {
-    static final ScrubResult NONE = new ScrubResult(0, false, 0, 0, null);
+        Decision decision,
+
+        @Tag(73) long lastDifferenceIndex) {
+    static final ScrubResult NONE = new ScrubResult(0, false, 0, 0, null, 0);
 
     private static final int MEMBER_COUNT = 3;
 
@@ -33,29 +36,33 @@ public record ScrubResult(
     ScrubResult applyScrubEnd(ScrubEnd entry, long index, long sequence) {
         long distinctCount = entry.digests().stream().distinct().count();
         long newDifferenceIndex = distinctCount == 1 ? 0 : index;
+        long lastIndex = Math.max(lastDifferenceIndex, newDifferenceIndex);
         if (!isDisputed) {
             return distinctCount == MEMBER_COUNT || entry.hasCopiedMajority() || entry.requiresDecision()
-                    ? new ScrubResult(timeMillis, true, newDifferenceIndex, index, null)
+                    ? new ScrubResult(timeMillis, true, newDifferenceIndex, index, null, lastIndex)
                     : new ScrubResult(
                             distinctCount == 1 ? entry.timeMillis() : timeMillis,
                             false,
                             newDifferenceIndex,
                             changeIndex,
-                            decision);
+                            decision,
+                            lastIndex);
         }
         boolean hasChosenContent = decision != null
                 && decision.content().sequence() == sequence
                 && entry.digests().contains(decision.content().digest());
         if (distinctCount == 1 && (hasChosenContent || !entry.requiresDecision())) {
-            return new ScrubResult(entry.timeMillis(), false, 0, index, decision);
+            return new ScrubResult(entry.timeMillis(), false, 0, index, decision, lastIndex);
         } else if (decision != null && !hasChosenContent) {
-            return new ScrubResult(timeMillis, true, newDifferenceIndex, index, null);
+            return new ScrubResult(timeMillis, true, newDifferenceIndex, index, null, lastIndex);
         }
-        return new ScrubResult(timeMillis, true, newDifferenceIndex, changeIndex, decision);
+        return new ScrubResult(timeMillis, true, newDifferenceIndex, changeIndex, decision, lastIndex);
     }
 
     ScrubResult applyDecision(Decision newDecision, long index) {
-        return isDisputed ? new ScrubResult(timeMillis, true, differenceIndex, index, newDecision) : this;
+        return isDisputed
+                ? new ScrubResult(timeMillis, true, differenceIndex, index, newDecision, lastDifferenceIndex)
+                : this;
     }
 
     /** Returns whether a dispute has ended in favor of other rows than {@code content}, which the ScrubEnd at {@code scrubIndex} found. */
