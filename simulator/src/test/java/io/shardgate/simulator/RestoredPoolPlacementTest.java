@@ -30,7 +30,8 @@ class RestoredPoolPlacementTest extends PoolScenario {
         RestorePoint point = backup.archive.readPoint(name);
         Map<String, byte[]> objects = cluster.getArchive().getObjects();
 
-        createCluster(2);
+        // The checker of regions knows only the pools that a cluster was asked for.
+        createCluster(2, new PoolSpecification("eu", 1, EVEN_REGION));
         cluster.getArchive().getObjects().putAll(objects);
         List<Envelope> downloads = scenario.recordMessages(envelope -> envelope.message()
                         instanceof DownloadRequest request
