@@ -1,5 +1,7 @@
 package io.shardgate.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -10,12 +12,15 @@ import io.shardgate.backup.format.SegmentName;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an archive's writes point by point, and each shard's in order. It announces every range that it cannot deliver. */
 public final class WriteFeed {
@@ -37,9 +42,68 @@ public final class WriteFeed {
     public interface Listener {
         void handleWrite(PointName point, ShardChain chain, ArchivedWrite write) throws IOException;
 
-        /** The writes after {@code previousSequence} were delivered and then undone if {@code isLost}, or else never archived. */
+        /** The writes after {@code previousSequence} were undone if {@code isLost}, whether or not they were delivered, or else never archived. */
         void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
                 throws IOException;
+    }
+
+    /** The undelivered writes of one chain. A point's segments may exceed the heap together, so it holds its own softly. */
+    public final class ChainCursor {
+        private final PointName point;
+        private final ChainReader reader;
+        private final List<ChainReader.SegmentSlice> slices;
+        private SoftReference<List<ArchivedWrite>> loadedWrites = new SoftReference<>(null);
+        private int sliceIndex;
+        private int writeIndex;
+
+        private ChainCursor(PointName point, ChainReader reader, List<ChainReader.SegmentSlice> slices) {
+            this.point = point;
+            this.reader = reader;
+            this.slices = slices;
+        }
+
+        /** Returns the next write, or null once the whole chain counts as delivered. */
+        public @Nullable ArchivedWrite peekWrite() throws IOException {
+            for (; sliceIndex < slices.size(); sliceIndex++) {
+                List<ArchivedWrite> writes = loadSlice();
+                if (writeIndex < writes.size()) {
+                    return writes.get(writeIndex);
+                }
+                writeIndex = 0;
+                loadedWrites.clear();
+            }
+            ShardChain chain = reader.chain();
+            if (getDeliveredSequence(chain.shardId()) < chain.sequence()) {
+                setDeliveredSequence(chain.shardId(), chain.sequence());
+            }
+            return null;
+        }
+
+        /** Delivers the result of {@link #peekWrite}, which must not be null. */
+        public void deliverWrite() throws IOException {
+            ArchivedWrite write = requireNonNull(peekWrite());
+            listener.handleWrite(point, reader.chain(), write);
+            setDeliveredSequence(reader.chain().shardId(), write.sequence());
+            writeIndex++;
+        }
+
+        public void visitUndeliveredWrites(Consumer<ArchivedWrite> visitor) throws IOException {
+            if (peekWrite() != null) {
+                loadSlice().stream().skip(writeIndex).forEach(visitor);
+                for (ChainReader.SegmentSlice slice : slices.subList(sliceIndex + 1, slices.size())) {
+                    reader.readSlice(slice).forEach(visitor);
+                }
+            }
+        }
+
+        private List<ArchivedWrite> loadSlice() throws IOException {
+            List<ArchivedWrite> writes = loadedWrites.get();
+            if (writes == null) {
+                writes = reader.readSlice(slices.get(sliceIndex));
+                loadedWrites = new SoftReference<>(writes);
+            }
+            return writes;
+        }
     }
 
     /** Begins after the writes of {@code basePoint}. */
@@ -60,33 +124,41 @@ public final class WriteFeed {
         }
     }
 
-    /** Skips what a feed had delivered when it was at {@code sequence} of {@code shardId} in {@code point}. */
+    /** Skips what a feed that reads shard by shard had delivered when it was at {@code sequence} of {@code shardId} in {@code point}. */
     public void skipWrites(RestorePoint point, int shardId, long sequence) {
         point.shards().stream()
                 .filter(chain -> chain.shardId() < shardId)
                 .forEach(chain -> setDeliveredSequence(chain.shardId(), chain.sequence()));
+        skipShardWrites(shardId, sequence);
+    }
+
+    public void skipShardWrites(int shardId, long sequence) {
         setDeliveredSequence(shardId, sequence);
     }
 
     /** Delivers the writes that {@code chain}, which is one of {@code point}, adds to the delivered ones. A failed call may be repeated. */
     public void readChain(PointName point, ShardChain chain) throws IOException {
+        ChainCursor cursor = openChain(point, chain);
+        while (cursor.peekWrite() != null) {
+            cursor.deliverWrite();
+        }
+    }
+
+    /** Like {@link #readChain}, but only announces the losses and gaps, and leaves the writes to the cursor. */
+    public ChainCursor openChain(PointName point, ShardChain chain) throws IOException {
+        ChainReader reader = new ChainReader(archive, chain);
         long deliveredSequence = getDeliveredSequence(chain.shardId());
         if (deliveredSequence >= chain.sequence()) {
-            return;
+            return new ChainCursor(point, reader, List.of());
         }
         for (SequenceRange range : chain.lostRanges()) {
             if (range.firstRefused() <= deliveredSequence && deliveredSequence <= range.last()) {
                 announceLoss(point, chain.shardId(), range, deliveredSequence);
+            } else if (deliveredSequence < range.firstRefused() && !range.isRestart()) {
+                announceOnce(point, new Loss(chain.shardId(), range), range.first(), range.last());
             }
         }
-        ChainReader reader = new ChainReader(archive, chain);
-        for (ChainReader.SegmentSlice slice : findSlices(point, reader, chain.findKeptSequence(deliveredSequence))) {
-            for (ArchivedWrite write : reader.readSlice(slice)) {
-                listener.handleWrite(point, chain, write);
-                setDeliveredSequence(chain.shardId(), write.sequence());
-            }
-        }
-        setDeliveredSequence(chain.shardId(), chain.sequence());
+        return new ChainCursor(point, reader, findSlices(point, reader, chain.findKeptSequence(deliveredSequence)));
     }
 
     /** A child continues its ancestor, and a parent its descendants if a forced recovery has undone their splits. */
@@ -124,19 +196,27 @@ public final class WriteFeed {
                         .forEach(segment -> lastSequences.merge(ancestorId, segment.lastSequence(), Math::max));
             }
         }
-        lastSequences.put(shardId, deliveredSequence);
+        lastSequences.replaceAll((_, sequence) -> Math.min(sequence, deliveredSequence));
+        // A forced recovery may also have lost writes that were never archived.
+        lastSequences.put(shardId, range.isRestart() ? deliveredSequence : range.last());
         for (Map.Entry<Integer, Long> last : lastSequences.entrySet()) {
-            Loss loss = new Loss(last.getKey(), range);
-            if (last.getValue() >= range.firstRefused() && !announcedLosses.contains(loss)) {
-                listener.handleGap(
-                        point,
-                        loss.shardId(),
-                        range.firstRefused() - 1,
-                        Math.min(last.getValue(), deliveredSequence),
-                        true);
-                announcedLosses.add(loss);
+            if (last.getValue() >= range.firstRefused()) {
+                announceOnce(point, new Loss(last.getKey(), range), range.firstRefused(), last.getValue());
             }
         }
+    }
+
+    private void announceOnce(PointName point, Loss loss, long firstSequence, long lastSequence) throws IOException {
+        if (announcedLosses.contains(loss)) {
+            return;
+        }
+        listener.handleGap(point, loss.shardId(), firstSequence - 1, lastSequence, true);
+        // The shard has kept writes with these sequences, but they may differ from the archived ones.
+        long lastKeptSequence = Math.min(lastSequence, loss.range().first() - 1);
+        if (firstSequence <= lastKeptSequence) {
+            listener.handleGap(point, loss.shardId(), firstSequence - 1, lastKeptSequence, false);
+        }
+        announcedLosses.add(loss);
     }
 
     /** Only a segment that the chain itself needs is missing by damage. */

@@ -56,7 +56,7 @@ class WriteFeedTest implements WriteFeed.Listener {
                 createPoint(
                         createChain(LOWER_CHILD_ID, 100, 100, range), createChain(UPPER_CHILD_ID, 100, 100, range)));
 
-        assertThat(events).containsExactly("lost 0:2..3", "lost 16384:2..3", "lost 32768:2..3");
+        assertThat(events).containsExactly("lost 0:2..3", "lost 16384:2..99", "lost 32768:2..99");
     }
 
     @Test
@@ -66,7 +66,27 @@ class WriteFeedTest implements WriteFeed.Listener {
 
         readPoint(feed, createPoint(createChain(0, 100, 100, new SequenceRange(2, 2, 99))));
 
-        assertThat(events).containsExactly("lost 0:2..7", "lost 16384:2..5", "lost 98304:2..7");
+        assertThat(events).containsExactly("lost 0:2..99", "lost 16384:2..5", "lost 98304:2..7");
+    }
+
+    @Test
+    void forcedRecoveryIsAnnouncedAlthoughItsLostWritesWereNotArchived() throws IOException {
+        WriteFeed feed = new WriteFeed(archive, createPoint(createChain(0, 0, 3)), this);
+        SequenceRange lostRange = new SequenceRange(4, 4, 99);
+
+        readPoint(feed, createPoint(createChain(0, 100, 100, lostRange)));
+        readPoint(feed, createPoint(createChain(0, 100, 200, lostRange, SequenceRange.createRestartRange(100, 200))));
+
+        assertThat(events).containsExactly("lost 0:4..99");
+    }
+
+    @Test
+    void keptWritesThatMayDifferFromTheDeliveredOnesAreAGap() throws IOException {
+        WriteFeed feed = new WriteFeed(archive, createPoint(createChain(0, 0, 3)), this);
+
+        readPoint(feed, createPoint(createChain(0, 100, 100, new SequenceRange(2, 4, 99))));
+
+        assertThat(events).containsExactly("lost 0:2..99", "gap 0:2..3");
     }
 
     @Test

@@ -12,15 +12,13 @@ import io.shardgate.commands.migration.Format1Layout;
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.RecordReader;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /** Reads every key of one hash tag from a shard's rows. */
 public final class TagContent {
     private TagContent() {}
 
-    /** Returns the whole value of each key. Throws KeyLockedException if an unresolved transaction may have changed one. */
+    /** Returns the whole value of each key, with a hash's fields in their stored order. Throws KeyLockedException if an unresolved transaction may have changed one. */
     public static List<KeyChange> readKeys(RecordReader rows, byte[] hashTag) {
         Keyspace keyspace = new Keyspace(new RowBuffer(rows, false), LayoutLimits.DEFAULT, new Format1Layout());
 
@@ -36,7 +34,6 @@ public final class TagContent {
         }
         List<Field> fields = new ArrayList<>();
         new StoredHash(keyspace, entry).visitFields((name, value) -> fields.add(Field.createValue(name, value.get())));
-        fields.sort(Comparator.comparing(Field::name, Arrays::compareUnsigned));
         return new KeyChange.HashFields(entry.key(), true, fields, entry.getDeadlineMillis());
     }
 }

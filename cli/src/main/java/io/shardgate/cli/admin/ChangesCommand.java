@@ -10,6 +10,7 @@ import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.JsonText;
 import io.shardgate.cli.text.Output;
 import io.shardgate.server.history.DecodedWrite;
+import io.shardgate.server.history.FeedPosition;
 import io.shardgate.server.history.HashTag;
 import io.shardgate.server.history.HistoryReader;
 import io.shardgate.server.history.WriteTime;
@@ -22,10 +23,7 @@ import java.io.Writer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +33,6 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "changes", description = "Print the writes in a backup's archive as JSON Lines.")
 public final class ChangesCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final Pattern POSITION_PATTERN = Pattern.compile("(\\d+-\\d+):(\\d{1,9}):(\\d{1,18})");
 
     @Mixin
     private ArchiveOptions archiveOptions;
@@ -63,10 +60,10 @@ public final class ChangesCommand implements Callable<Integer> {
 
     private final class LinePrinter implements HistoryReader.Listener {
         @Override
-        public void handleEntry(PointName point, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+        public void handleEntry(
+                FeedPosition linePosition, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
             if (write != null && time.mayBeSince(since.toEpochMilli())) {
-                printLine(ChangeJson.formatWrite(write)
-                        .put("position", formatPoint(point) + ":" + write.shardId() + ":" + write.sequence()));
+                printLine(ChangeJson.formatWrite(write).put("position", linePosition.formatText()));
             }
         }
 
@@ -110,27 +107,19 @@ public final class ChangesCommand implements Callable<Integer> {
         HashTag tag = tagText == null ? null : HashTag.parseTag(tagText);
         ClusterArchive archive = archiveOptions.openArchive();
         List<PointName> names = archive.listPoints();
-        Matcher resumed = POSITION_PATTERN.matcher(Objects.requireNonNullElse(position, ""));
-        if (!resumed.matches() && position != null) {
-            throw new CliException("--after is '" + position + "', but must be the position of a line");
-        } else if (names.isEmpty()) {
+        FeedPosition resumed = position == null
+                ? null
+                : FeedPosition.parsePosition(position)
+                        .orElseThrow(() ->
+                                new CliException("--after is '" + position + "', but must be the position of a line"));
+        if (names.isEmpty()) {
             throw new CliException("the archive has no restore point");
-        } else if (position == null) {
+        } else if (resumed == null) {
             int baseIndex =
                     Math.max(0, PointName.listLeadingBefore(names, since).size() - 1);
             return HistoryReader.startAfterPoint(archive, names, names.get(baseIndex), tag, new LinePrinter());
         }
-        int index = names.stream().map(ChangesCommand::formatPoint).toList().indexOf(resumed.group(1));
-        HistoryReader reader = index < 0
-                ? null
-                : HistoryReader.resumeAfterWrite(
-                        archive,
-                        names,
-                        names.get(index),
-                        Integer.parseInt(resumed.group(2)),
-                        Long.parseLong(resumed.group(3)),
-                        tag,
-                        new LinePrinter());
+        HistoryReader reader = HistoryReader.resumeAfterWrite(archive, names, resumed, tag, new LinePrinter());
         if (reader == null) {
             throw new CliException("position=" + position + " is from another archive, or older than the retention");
         }
@@ -152,9 +141,5 @@ public final class ChangesCommand implements Callable<Integer> {
         } finally {
             output.flush();
         }
-    }
-
-    private static String formatPoint(PointName point) {
-        return point.number() + "-" + point.timeMillis();
     }
 }

@@ -11,12 +11,14 @@ import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.commands.keyspace.KeyHead;
+import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.row.Field;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.server.history.HashTag;
 import io.shardgate.server.history.TagHistory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -111,26 +113,44 @@ final class LiveTag {
         }));
     }
 
-    private static @Nullable KeyChange compareValues(@Nullable KeyChange present, KeyChange target) {
+    static @Nullable KeyChange compareValues(@Nullable KeyChange present, KeyChange target) {
         if (present instanceof KeyChange.StringValue first && target instanceof KeyChange.StringValue second) {
             return Arrays.equals(first.value(), second.value()) ? compareDeadlines(first, second) : target;
         } else if (present instanceof KeyChange.HashFields first && target instanceof KeyChange.HashFields second) {
-            NavigableMap<byte[], Field> formerFields = new TreeMap<>(Arrays::compareUnsigned);
-            first.fields().forEach(field -> formerFields.put(field.name(), field));
-            NavigableMap<byte[], Field> changes = new TreeMap<>(Arrays::compareUnsigned);
-            for (Field field : second.fields()) {
-                Field former = formerFields.remove(field.name());
-                if (former == null || !Arrays.equals(former.value(), field.value())) {
-                    changes.put(field.name(), field);
-                }
-            }
-            formerFields.keySet().forEach(name -> changes.put(name, Field.createDeletion(name)));
-            return changes.isEmpty()
-                    ? compareDeadlines(first, second)
-                    : new KeyChange.HashFields(
-                            target.key(), false, List.copyOf(changes.values()), target.deadlineMillis());
+            return compareHashes(first, second);
         }
         return target;
+    }
+
+    /** A small hash keeps its insertion order, so it is rewritten if changes of single fields would give another. */
+    private static @Nullable KeyChange compareHashes(KeyChange.HashFields present, KeyChange.HashFields target) {
+        NavigableMap<byte[], Field> formerFields = new TreeMap<>(Arrays::compareUnsigned);
+        present.fields().forEach(field -> formerFields.put(field.name(), field));
+        List<Field> changes = new ArrayList<>();
+        List<Field> addedFields = new ArrayList<>();
+        for (Field field : target.fields()) {
+            Field former = formerFields.remove(field.name());
+            if (former == null) {
+                addedFields.add(field);
+            }
+            if (former == null || !Arrays.equals(former.value(), field.value())) {
+                changes.add(field);
+            }
+        }
+        formerFields.keySet().forEach(name -> changes.add(Field.createDeletion(name)));
+        Stream<Field> keptFields = present.fields().stream().filter(field -> !formerFields.containsKey(field.name()));
+        if (LayoutLimits.DEFAULT.fitsInHead(target.fields())
+                && !listNames(Stream.concat(keptFields, addedFields.stream()))
+                        .equals(listNames(target.fields().stream()))) {
+            return target;
+        }
+        return changes.isEmpty()
+                ? compareDeadlines(present, target)
+                : new KeyChange.HashFields(target.key(), false, changes, target.deadlineMillis());
+    }
+
+    private static List<ByteBuffer> listNames(Stream<Field> fields) {
+        return fields.map(field -> ByteBuffer.wrap(field.name())).toList();
     }
 
     private static @Nullable KeyChange compareDeadlines(KeyChange present, KeyChange target) {
@@ -228,11 +248,12 @@ final class LiveTag {
         if (hash.isWhole()) {
             addStep(arguments, "DEL", hash.key(), List.of());
         }
-        if (!pairs.isEmpty()) {
-            addStep(arguments, "HSET", hash.key(), pairs);
-        }
+        // With the deletions first, a small hash never outgrows the layout that keeps its order.
         if (!deletedNames.isEmpty()) {
             addStep(arguments, "HDEL", hash.key(), deletedNames);
+        }
+        if (!pairs.isEmpty()) {
+            addStep(arguments, "HSET", hash.key(), pairs);
         }
     }
 

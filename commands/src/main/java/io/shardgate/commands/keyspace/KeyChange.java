@@ -20,7 +20,7 @@ public sealed interface KeyChange {
     record StringValue(byte[] key, byte[] value, long deadlineMillis) implements KeyChange {}
 
     /**
-     * Values and deletions of fields, in the order of their names.
+     * Values and deletions of fields. Those of a log entry are in the order of their names.
      *
      * @param isWhole the key has no other fields, whatever it held before
      */

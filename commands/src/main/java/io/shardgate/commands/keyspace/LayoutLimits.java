@@ -1,5 +1,8 @@
 package io.shardgate.commands.keyspace;
 
+import io.shardgate.core.row.Field;
+import java.util.List;
+
 /**
  * The sizes at which a write chooses another layout. Readers do not depend on them, so a simulation can use small ones.
  *
@@ -12,6 +15,15 @@ public record LayoutLimits(int pageBytes, int chunkBytes) {
     static final int MAX_HEAD_FIELDS = 64;
     /** A lookup searches the directory of a page linearly. */
     static final int MAX_PAGE_FIELDS = 256;
+
+    /** Returns whether a new hash of {@code fields} may be stored in its head, which keeps their order. */
+    public boolean fitsInHead(List<Field> fields) {
+        return fields.size() <= MAX_HEAD_FIELDS
+                && fields.stream()
+                                .mapToLong(field -> (long) field.name().length + field.value().length)
+                                .sum()
+                        <= pageBytes;
+    }
 
     /** A longer string is in chunks, so that {@code SCAN}, {@code DEL} and {@code SET} do not read it. */
     int getMaxInlineStringBytes() {

@@ -5,21 +5,26 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.backup.WriteFeed;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.command.UnknownPoolException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, dates and decodes the writes of an archive's points, in the order of the points, while the archive grows. */
 public final class HistoryReader {
     public interface Listener {
         /** {@code write} is null if the entry is no client-visible write of a selected key. */
-        void handleEntry(PointName point, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write)
+        void handleEntry(FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write)
                 throws IOException;
 
         /** See {@link WriteFeed.Listener#handleGap}. */
@@ -31,6 +36,12 @@ public final class HistoryReader {
     private final @Nullable HashTag tag;
     private final WriteFeed feed;
     private PointName lastName;
+
+    /** The position of release 0.3.0 from which this reader has resumed. Its point is read in the order of that release. */
+    private @Nullable FeedPosition unmergedPosition;
+
+    /** While it is present, this reader repeats an earlier one, and its listener gets nothing. */
+    private @Nullable FeedPosition replayedPosition;
 
     /** The shards of the point that is being read. */
     private @Nullable PoolTable pools;
@@ -70,14 +81,23 @@ public final class HistoryReader {
             public void handleWrite(PointName point, ShardChain chain, ArchivedWrite entry) throws IOException {
                 WriteTime time = WriteTime.readTime(
                         entry.payload(), new WriteTime(Math.min(consistentMillis, point.timeMillis()), latestMillis));
-                listener.handleEntry(point, entry, time, decoders.decodeWrite(point, chain, entry, time));
+                DecodedWrite write = decoders.decodeWrite(point, chain, entry, time);
+                FeedPosition position = new FeedPosition(
+                        point.number(), point.timeMillis(), chain.shardId(), entry.sequence(), isMerged(point));
+                if (replayedPosition == null) {
+                    listener.handleEntry(position, entry, time, write);
+                } else if (position.equals(replayedPosition)) {
+                    replayedPosition = null;
+                }
             }
 
             @Override
             public void handleGap(
                     PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
                     throws IOException {
-                listener.handleGap(point, shardId, previousSequence, lastSequence, isLost);
+                if (replayedPosition == null) {
+                    listener.handleGap(point, shardId, previousSequence, lastSequence, isLost);
+                }
             }
         });
     }
@@ -90,27 +110,36 @@ public final class HistoryReader {
     }
 
     /**
-     * Continues a reader that was at {@code sequence} of {@code shardId} in the point {@code name}. It has read some point with the
-     * preceding number, but not necessarily each. Returns null if those points have expired.
+     * Continues the reader that has delivered {@code position}. That one has read some point with the preceding number, but not
+     * necessarily each. Returns null if those points have expired, or are not in this archive.
      */
     public static @Nullable HistoryReader resumeAfterWrite(
             ClusterArchive archive,
             List<PointName> names,
-            PointName name,
-            int shardId,
-            long sequence,
+            FeedPosition position,
             @Nullable HashTag tag,
             Listener listener)
             throws IOException {
+        List<PointName> earlierNames =
+                names.stream().takeWhile(name -> !position.isInPoint(name)).toList();
         // If the first number was used twice, the reader has begun at the earlier of those points.
-        List<PointName> baseNames = names.subList(0, names.indexOf(name)).stream()
-                .filter(other -> other.number() == Math.max(1, name.number() - 1))
+        List<PointName> baseNames = earlierNames.stream()
+                .filter(name -> name.number() == Math.max(1, position.pointNumber() - 1))
                 .toList();
-        if (baseNames.isEmpty()) {
+        if (baseNames.isEmpty() || earlierNames.size() == names.size()) {
             return null;
         }
         HistoryReader reader = new HistoryReader(archive, names, baseNames, tag, listener);
-        reader.feed.skipWrites(archive.readPoint(name), shardId, sequence);
+        if (!position.isMerged()) {
+            reader.unmergedPosition = position;
+            reader.feed.skipWrites(
+                    archive.readPoint(names.get(earlierNames.size())), position.shardId(), position.sequence());
+        } else if (tag == null && baseNames.equals(List.of(earlierNames.getLast()))) {
+            // Only with the same base is the order the same.
+            reader.replayedPosition = position;
+        } else {
+            reader.feed.skipShardWrites(position.shardId(), position.sequence());
+        }
         return reader;
     }
 
@@ -142,14 +171,35 @@ public final class HistoryReader {
         RestorePoint point = archive.readPoint(name);
         pools = point.createPoolTable(archive.clusterId());
         latestMillis = Math.max(latestMillis, name.timeMillis());
+        SequencedMap<Integer, WriteFeed.ChainCursor> cursors = new LinkedHashMap<>();
         for (ShardChain chain : tag == null
                 ? point.shards()
                 : point.findChainOfKey(archive.clusterId(), tag.createKey()).stream()
                         .toList()) {
-            feed.readChain(name, chain);
+            if (tag == null && isMerged(name)) {
+                cursors.put(chain.shardId(), feed.openChain(name, chain));
+            } else {
+                feed.readChain(name, chain);
+            }
+        }
+        new PointMerger(cursors, this::findShardOfKey).deliverWrites();
+        if (replayedPosition != null) {
+            throw new DamagedArchiveException("the archive has no write at position=" + replayedPosition.formatText());
         }
         lastName = name;
         consistentMillis = name.isConsistent() ? name.timeMillis() : consistentMillis;
+    }
+
+    private boolean isMerged(PointName name) {
+        return unmergedPosition == null || name.number() > unmergedPosition.pointNumber();
+    }
+
+    private int findShardOfKey(byte[] key) {
+        try {
+            return requireNonNull(pools).computeShardId(key);
+        } catch (UnknownPoolException e) {
+            return ShardIds.NO_SHARD;
+        }
     }
 
     private boolean isSelected(int shardId, byte[] key) {

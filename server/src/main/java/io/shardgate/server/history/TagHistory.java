@@ -91,7 +91,8 @@ public final class TagHistory implements HistoryReader.Listener {
     }
 
     @Override
-    public void handleEntry(PointName point, ArchivedWrite entry, WriteTime entryTime, @Nullable DecodedWrite write)
+    public void handleEntry(
+            FeedPosition position, ArchivedWrite entry, WriteTime entryTime, @Nullable DecodedWrite write)
             throws IOException {
         if (!isPastTime() && entryTime.latestMillis() <= time.toEpochMilli()) {
             rows.applyWrite(entry);

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryReaderTest implements HistoryReader.Listener {
     private final List<DecodedWrite> writes = new ArrayList<>();
@@ -83,16 +85,17 @@ class HistoryReaderTest implements HistoryReader.Listener {
         });
     }
 
-    @Test
-    void resumedReaderContinuesInAPointWhoseNumberWasUsedTwice() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedReaderContinuesInAPointWhoseNumberWasUsedTwice(boolean isMerged) throws IOException {
         shard.runWrite(11_000, "SET {ann} 1");
         shard.runWrite(12_000, "SET {ann} 2");
         shard.writePoint(2, 20_000);
         shard.runWrite(21_000, "SET {ann} 3");
-        PointName name = shard.writePoint(2, 30_000);
+        shard.writePoint(2, 30_000);
 
-        requireNonNull(HistoryReader.resumeAfterWrite(
-                        shard.archive, shard.archive.listPoints(), name, 0, 1, null, this))
+        FeedPosition position = new FeedPosition(2, 30_000, 0, 1, isMerged);
+        requireNonNull(HistoryReader.resumeAfterWrite(shard.archive, shard.archive.listPoints(), position, null, this))
                 .readNewPoints();
 
         assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L, 3L);
@@ -126,7 +129,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @Override
-    public void handleEntry(PointName point, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+    public void handleEntry(FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
         if (write != null) {
             writes.add(write);
         }

@@ -89,6 +89,18 @@ class TagHistoryTest {
     }
 
     @Test
+    void hashHasItsInsertionOrder() throws IOException {
+        shard.runWrite(11_000, "HSET {ann}:inventory sword 1 bow 1 shield 1");
+        shard.writePoint(20_000);
+
+        assertThat(readHistory(20_000).readKeys())
+                .filteredOn(KeyChange.HashFields.class::isInstance)
+                .flatMap(change -> ((KeyChange.HashFields) change).fields())
+                .map(field -> new String(field.name(), UTF_8))
+                .containsExactly("sword", "bow", "shield");
+    }
+
+    @Test
     void laterGapAndUnarchivedWritesAreKnown() throws IOException {
         shard.writePoint(20_000);
         shard.isArchiving = false;

@@ -1,0 +1,34 @@
+package io.shardgate.server.history;
+
+import io.shardgate.backup.format.PointName;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names a write as a reader has delivered it.
+ *
+ * @param isMerged the point was read in the order of {@link PointMerger}, and not shard by shard, as release 0.3.0 did
+ */
+public record FeedPosition(long pointNumber, long pointMillis, int shardId, long sequence, boolean isMerged) {
+    private static final Pattern PATTERN = Pattern.compile("(\\d{1,18})-(\\d{1,18}):(\\d{1,9}):(\\d{1,18})(:m)?");
+
+    public static Optional<FeedPosition> parsePosition(String text) {
+        return Optional.of(PATTERN.matcher(text))
+                .filter(Matcher::matches)
+                .map(match -> new FeedPosition(
+                        Long.parseLong(match.group(1)),
+                        Long.parseLong(match.group(2)),
+                        Integer.parseInt(match.group(3)),
+                        Long.parseLong(match.group(4)),
+                        match.group(5) != null));
+    }
+
+    public String formatText() {
+        return pointNumber + "-" + pointMillis + ":" + shardId + ":" + sequence + (isMerged ? ":m" : "");
+    }
+
+    boolean isInPoint(PointName name) {
+        return name.number() == pointNumber && name.timeMillis() == pointMillis;
+    }
+}

@@ -1,0 +1,100 @@
+package io.shardgate.server.history;
+
+import io.shardgate.backup.WriteFeed.ChainCursor;
+import io.shardgate.backup.format.ArchivedWrite;
+import io.shardgate.commands.transaction.LoggedTransaction;
+import io.shardgate.storage.log.ShardWrite;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers one point's writes shard by shard, except that a participant's part of a transaction first advances the home's shard to
+ * the home's part. Consumers store {@linkplain FeedPosition positions} in this order, so it must depend on the archive alone.
+ */
+final class PointMerger {
+    /** The cursor of {@code shardId} must deliver its writes up to {@code lastSequence}. */
+    private record Target(int shardId, ChainCursor cursor, long lastSequence) {}
+
+    private final SequencedMap<Integer, ChainCursor> cursorsByShardId;
+    private final ToIntFunction<byte[]> shardOfKey;
+
+    /** For each shard that was searched, the sequences of its homes' parts by attempt ID. */
+    private final Map<Integer, Map<ByteBuffer, Long>> homeSequences = new HashMap<>();
+
+    PointMerger(SequencedMap<Integer, ChainCursor> cursorsByShardId, ToIntFunction<byte[]> shardOfKey) {
+        this.cursorsByShardId = cursorsByShardId;
+        this.shardOfKey = shardOfKey;
+    }
+
+    void deliverWrites() throws IOException {
+        for (Map.Entry<Integer, ChainCursor> shard : cursorsByShardId.entrySet()) {
+            reachTarget(new Target(shard.getKey(), shard.getValue(), Long.MAX_VALUE));
+        }
+    }
+
+    /** A home's part precedes its participants' in time, so no shard waits for itself unless a forced recovery has mixed histories. */
+    private void reachTarget(Target firstTarget) throws IOException {
+        Deque<Target> targets = new ArrayDeque<>();
+        Set<Integer> waitingShardIds = new HashSet<>(Set.of(firstTarget.shardId()));
+        targets.push(firstTarget);
+        while (!targets.isEmpty()) {
+            Target target = targets.element();
+            ArchivedWrite write = target.cursor().peekWrite();
+            if (write == null || write.sequence() > target.lastSequence()) {
+                waitingShardIds.remove(targets.pop().shardId());
+                continue;
+            }
+            Target home = findUndeliveredHome(write, waitingShardIds);
+            if (home == null) {
+                target.cursor().deliverWrite();
+            } else {
+                waitingShardIds.add(home.shardId());
+                targets.push(home);
+            }
+        }
+    }
+
+    private @Nullable Target findUndeliveredHome(ArchivedWrite write, Set<Integer> waitingShardIds) throws IOException {
+        LoggedTransaction part = findTransaction(write);
+        if (part == null || part.isHome()) {
+            return null;
+        }
+        int shardId = shardOfKey.applyAsInt(part.homeKey());
+        ChainCursor cursor = waitingShardIds.contains(shardId) ? null : cursorsByShardId.get(shardId);
+        ArchivedWrite nextWrite = cursor == null ? null : cursor.peekWrite();
+        if (cursor == null || nextWrite == null) {
+            return null;
+        }
+        Long sequence = getHomeSequences(shardId, cursor).get(ByteBuffer.wrap(part.attemptId()));
+        return sequence == null || sequence < nextWrite.sequence() ? null : new Target(shardId, cursor, sequence);
+    }
+
+    private Map<ByteBuffer, Long> getHomeSequences(int shardId, ChainCursor cursor) throws IOException {
+        if (homeSequences.get(shardId) instanceof Map<ByteBuffer, Long> known) {
+            return known;
+        }
+        Map<ByteBuffer, Long> sequences = new HashMap<>();
+        cursor.visitUndeliveredWrites(write -> {
+            LoggedTransaction part = findTransaction(write);
+            if (part != null && part.isHome()) {
+                sequences.put(ByteBuffer.wrap(part.attemptId()), write.sequence());
+            }
+        });
+        homeSequences.put(shardId, sequences);
+        return sequences;
+    }
+
+    private static @Nullable LoggedTransaction findTransaction(ArchivedWrite write) {
+        return LoggedTransaction.findTransaction(
+                ShardWrite.decodePayload(write.payload()).changes());
+    }
+}

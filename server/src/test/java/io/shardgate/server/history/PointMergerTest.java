@@ -1,0 +1,207 @@
+package io.shardgate.server.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shardgate.backup.backend.ObjectStores;
+import io.shardgate.backup.format.ArchivedWrite;
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.backup.format.SegmentName;
+import io.shardgate.commands.transaction.TransactionRows;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.storage.log.ShardWrite;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An archive of overlapping trades between random shards, some of which span two points. */
+class PointMergerTest {
+    private static final int SHARD_COUNT = 4;
+    private static final long CLUSTER_ID = ClusterIds.createClusterId(SHARD_COUNT, false, 1);
+    private static final int TRADE_COUNT = 30;
+
+    private record WriteId(int shardId, long sequence) {
+        static WriteId fromPosition(FeedPosition position) {
+            return new WriteId(position.shardId(), position.sequence());
+        }
+    }
+
+    private final long[] sequences = new long[SHARD_COUNT];
+    private final Map<WriteId, WriteId> homesByParticipant = new HashMap<>();
+    private ClusterArchive archive;
+    private int pointCount;
+
+    private static final class PositionList implements HistoryReader.Listener {
+        final List<FeedPosition> positions = new ArrayList<>();
+        int failingIndex = -1;
+
+        @Override
+        public void handleEntry(
+                FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write)
+                throws IOException {
+            if (positions.size() == failingIndex) {
+                failingIndex = -1;
+                throw new IOException("the archive is unavailable");
+            }
+            positions.add(position);
+        }
+
+        @Override
+        public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
+            throw new AssertionError("unexpected gap of shardId=" + shardId);
+        }
+    }
+
+    @BeforeEach
+    void writeArchive(@TempDir Path directory) throws IOException {
+        archive = ClusterArchive.createArchive(new ObjectStores(), "file://" + directory, CLUSTER_ID);
+        writePoint();
+        Random random = new Random(1);
+        List<WriteId> unresolvedHomes = new ArrayList<>();
+        for (int stepCount = 1; homesByParticipant.size() < TRADE_COUNT; stepCount++) {
+            int shardId = random.nextInt(SHARD_COUNT);
+            if (unresolvedHomes.isEmpty() || random.nextBoolean()) {
+                WriteId home = new WriteId(shardId, sequences[shardId] + 1);
+                byte[] decision = new CommitDecision(findKey(shardId), List.of()).encodeValue();
+                unresolvedHomes.add(logWrite(
+                        shardId,
+                        new RowChange(
+                                RowChange.Kind.PUT,
+                                TransactionRows.createDecisionKey(0, encodeAttemptId(home)),
+                                decision)));
+            } else {
+                WriteId home = unresolvedHomes.remove(random.nextInt(unresolvedHomes.size()));
+                byte[] intentKey = TransactionRows.createIntentKey(0, encodeAttemptId(home));
+                homesByParticipant.put(
+                        logWrite(shardId, new RowChange(RowChange.Kind.DELETE, intentKey, findKey(home.shardId()))),
+                        home);
+            }
+            if (stepCount % 25 == 0) {
+                writePoint();
+            }
+        }
+        writePoint();
+    }
+
+    @Test
+    void participantFollowsItsHomeAndEachShardIsInOrder() throws IOException {
+        List<WriteId> writes = readAll().stream().map(WriteId::fromPosition).toList();
+
+        homesByParticipant.forEach((participant, home) -> assertThat(writes).containsSubsequence(home, participant));
+        for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+            int selectedId = shardId;
+            assertThat(writes.stream()
+                            .filter(write -> write.shardId() == selectedId)
+                            .map(WriteId::sequence))
+                    .isSorted()
+                    .doesNotHaveDuplicates()
+                    .hasSize((int) sequences[shardId]);
+        }
+    }
+
+    @Test
+    void readerThatResumesOrFailsAnywhereHasTheSameLines() throws IOException {
+        List<FeedPosition> positions = readAll();
+        for (int index = 0; index < positions.size(); index++) {
+            assertThat(resumeAfter(positions.get(index))).isEqualTo(positions.subList(index + 1, positions.size()));
+
+            PositionList retried = new PositionList();
+            retried.failingIndex = index;
+            HistoryReader reader = startReader(retried);
+            assertThatThrownBy(reader::readNewPoints).hasMessageContaining("unavailable");
+            reader.readNewPoints();
+            assertThat(retried.positions).isEqualTo(positions);
+        }
+    }
+
+    @Test
+    void positionOfThePreviousReleaseFinishesItsPointShardByShard() throws IOException {
+        List<FeedPosition> laterPositions = resumeAfter(new FeedPosition(2, 2, 0, 0, false));
+        assertThat(laterPositions.stream().map(WriteId::fromPosition))
+                .containsExactlyInAnyOrderElementsOf(
+                        readAll().stream().map(WriteId::fromPosition).toList());
+        assertThat(laterPositions.stream()
+                        .filter(position -> position.pointNumber() == 2)
+                        .map(FeedPosition::shardId))
+                .isSorted();
+
+        for (int index = 0; index < laterPositions.size(); index++) {
+            assertThat(resumeAfter(laterPositions.get(index)))
+                    .isEqualTo(laterPositions.subList(index + 1, laterPositions.size()));
+        }
+    }
+
+    @Test
+    void positionThatThePointLacksIsRefused() {
+        assertThatThrownBy(() -> resumeAfter(new FeedPosition(2, 2, 0, 1_000, true)))
+                .hasMessageContaining("no write at position=2-2:0:1000:m");
+    }
+
+    private List<FeedPosition> readAll() throws IOException {
+        PositionList list = new PositionList();
+        startReader(list).readNewPoints();
+        return list.positions;
+    }
+
+    private HistoryReader startReader(PositionList list) throws IOException {
+        List<PointName> names = archive.listPoints();
+        return HistoryReader.startAfterPoint(archive, names, names.getFirst(), null, list);
+    }
+
+    private List<FeedPosition> resumeAfter(FeedPosition position) throws IOException {
+        PositionList list = new PositionList();
+        FeedPosition parsed = FeedPosition.parsePosition(position.formatText()).orElseThrow();
+        requireNonNull(HistoryReader.resumeAfterWrite(archive, archive.listPoints(), parsed, null, list))
+                .readNewPoints();
+        return list.positions;
+    }
+
+    private WriteId logWrite(int shardId, RowChange change) throws IOException {
+        long sequence = ++sequences[shardId];
+        byte[] payload = new ShardWrite(shardId, sequence, List.of(change)).encodePayload();
+        archive.writeSegment(
+                new SegmentName(shardId, sequence - 1, sequence), List.of(new ArchivedWrite(sequence, 0, payload)));
+        return new WriteId(shardId, sequence);
+    }
+
+    private void writePoint() throws IOException {
+        List<ShardChain> chains = IntStream.range(0, SHARD_COUNT)
+                .mapToObj(shardId -> new ShardChain(shardId, 0, sequences[shardId], List.of(), null, 0))
+                .toList();
+        pointCount++;
+        archive.writePoint(
+                new PointName(pointCount, pointCount, PointName.Kind.CONSISTENT),
+                new RestorePoint(1, FormatLevels.BACKUP, List.of(), chains, List.of(), 0));
+    }
+
+    private static byte[] encodeAttemptId(WriteId home) {
+        return home.toString().getBytes(UTF_8);
+    }
+
+    private static byte[] findKey(int shardId) {
+        PoolTable pools = PoolTable.createInitial(CLUSTER_ID, SHARD_COUNT);
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> ("p" + index).getBytes(UTF_8))
+                .filter(key -> pools.computeShardId(key) == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
+}
