@@ -10,4 +10,4 @@
 
 **Cost.** Repeats, only where a number was used twice.
 
-**Tests.** `HistoryReaderTest.resumedReaderContinuesInAPointWhoseNumberWasUsedTwice` and `WriteFeedTest.feedBeginsAfterTheWritesThatEveryBaseHas`.
+**Tests.** `PointMergerTest.latePointWithTheSameNumberMakesAResumedReaderSkipNothing`, because a test with one shard passed without the fix, and `WriteFeedTest.feedBeginsAfterTheWritesThatEveryBaseHas`.

@@ -79,8 +79,9 @@ final class PointMerger {
     }
 
     private Map<ByteBuffer, Long> getHomeSequences(int shardId, ChainCursor cursor) throws IOException {
-        if (homeSequences.get(shardId) instanceof Map<ByteBuffer, Long> known) {
-            return known;
+        Map<ByteBuffer, Long> knownSequences = homeSequences.get(shardId);
+        if (knownSequences != null) {
+            return knownSequences;
         }
         Map<ByteBuffer, Long> sequences = new HashMap<>();
         cursor.visitUndeliveredWrites(write -> {

@@ -150,6 +150,22 @@ class PointMergerTest {
     }
 
     @Test
+    void latePointWithTheSameNumberMakesAResumedReaderSkipNothing() throws IOException {
+        List<FeedPosition> positions = readAll();
+        RestorePoint point = archive.readPoint(new PointName(3, 3, PointName.Kind.CONSISTENT));
+        archive.writePoint(new PointName(3, 2, PointName.Kind.CONSISTENT), point);
+
+        for (int index = 0; index < positions.size(); index++) {
+            List<WriteId> resumedWrites = resumeAfter(positions.get(index)).stream()
+                    .map(WriteId::fromPosition)
+                    .toList();
+            assertThat(positions.subList(index + 1, positions.size()))
+                    .map(WriteId::fromPosition)
+                    .isSubsetOf(resumedWrites);
+        }
+    }
+
+    @Test
     void positionThatThePointLacksIsRefused() {
         assertThatThrownBy(() -> resumeAfter(new FeedPosition(2, 2, 0, 1_000, true)))
                 .hasMessageContaining("no write at position=2-2:0:1000:m");
