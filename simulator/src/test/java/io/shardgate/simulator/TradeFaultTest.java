@@ -19,6 +19,7 @@ import io.shardgate.simulator.workload.TradeWorkload;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -177,6 +178,22 @@ class TradeFaultTest extends TradeFixture {
                 .hasToString(COMMITTED);
         assertThat(scenario.context.coverage().getCount("shardgate_router_transaction_retries_total"))
                 .isPositive();
+    }
+
+    @Test
+    void callWithANearAndADistantParticipantCommits() {
+        List<StorageHost> distantGroup = scenario.cluster.getGroupHosts(1);
+        runLine("SET " + buyerKey + " nothing");
+        scenario.network.delayLinks(
+                (sender, receiver) -> sender.equals(scenario.router) && distantGroup.contains(receiver),
+                700 * Durations.MILLISECOND);
+        String nearKey = scenario.players.getShardPlayers(0).getLast().getProfileKey() + ":fee";
+        String[] trade = (formatTrade() + " 2 INCR " + nearKey).split(" ", -1);
+
+        assertThat(Stream.generate(() -> scenario.runCall("sale", trade)).limit(4))
+                .anyMatch(reply -> !reply.isError());
+
+        assertTraded(true);
     }
 
     @ParameterizedTest

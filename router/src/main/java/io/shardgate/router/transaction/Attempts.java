@@ -1,6 +1,7 @@
 package io.shardgate.router.transaction;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.Limits;
@@ -77,8 +78,18 @@ final class Attempts {
         Environment environment = context.environment();
         byte[] attemptId = RequestIds.generateUuidV7(
                 Math.max(environment.getWallClockMillis(), minTimeMillis), environment.getRandom());
+        timeoutMillis = Math.clamp(2 * estimateDurationMillis(), timeoutMillis, MAX_TIMEOUT_MILLIS);
         new VoteCollector(new Attempt(attemptId, plan.getKey(0), priority, timeoutMillis), firstPartIndex, callback)
                 .sendPrepares();
+    }
+
+    /** Returns the round trips of both phases. A {@code CALL} may end before the doubling of its timeout has reached that. */
+    private long estimateDurationMillis() {
+        long prepareNanos = 0;
+        for (int partIndex = 1; partIndex < plan.parts().size(); partIndex++) {
+            prepareNanos = Math.max(prepareNanos, resolver.getLatencyNanos(plan.getKey(partIndex)));
+        }
+        return NANOSECONDS.toMillis(prepareNanos + resolver.getLatencyNanos(plan.getKey(0)));
     }
 
     /** Like the other method, for an attempt that a node has ended with the error {@code reply}. */

@@ -11,6 +11,7 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitDecision;
+import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.dispatch.CallResult;
 import java.nio.ByteBuffer;
@@ -43,6 +44,7 @@ final class TransactionResolver {
 
     private final TransactionContext context;
     private final CoalescedTask forgetTask;
+    private final ShardLatencies latencies = new ShardLatencies();
     private final Map<Integer, List<byte[]>> forgetArgumentsByShardId = new TreeMap<>();
 
     /** The attempt ID and the key of each report that is being resolved. */
@@ -55,6 +57,11 @@ final class TransactionResolver {
                 () -> List.copyOf(forgetArgumentsByShardId.keySet()).forEach(this::sendForget));
     }
 
+    /** Returns the recent round trip of a write to the shard of {@code key}, or 0. */
+    long getLatencyNanos(byte[] key) {
+        return latencies.getLatencyNanos(context.computeShardId(key));
+    }
+
     /** The attempt must be unable to commit. */
     void dropIntent(byte[] key, byte[] attemptId, Consumer<CallResult> callback) {
         resolveIntent(key, attemptId, CommitCommands.ABORT_SEQUENCE, callback);
@@ -62,7 +69,7 @@ final class TransactionResolver {
 
     /** Applies the intent of {@code prepareSequence}. The attempt must have committed, or have no write steps. */
     void resolveIntent(byte[] key, byte[] attemptId, long prepareSequence, Consumer<CallResult> callback) {
-        context.submitInternal(CommitCommands.createResolve(key, attemptId, prepareSequence), callback);
+        submitCommand(CommitCommands.createResolve(key, attemptId, prepareSequence), callback);
     }
 
     void applyDecision(byte[] attemptId, CommitDecision decision, Runnable callback) {
@@ -96,7 +103,7 @@ final class TransactionResolver {
         }
         context.metrics().queryCounter().accept(1);
         Runnable completion = () -> resolvingReports.remove(reportId);
-        context.submitInternal(CommitCommands.createQuery(report.homeKey(), attemptId), result -> {
+        submitCommand(CommitCommands.createQuery(report.homeKey(), attemptId), result -> {
             if (Arrays.equals(result.reply(), RespValues.NULL)) {
                 dropIntent(key, attemptId, _ -> completion.run());
                 return;
@@ -108,6 +115,17 @@ final class TransactionResolver {
             } else {
                 completion.run();
             }
+        });
+    }
+
+    private void submitCommand(DataCommand command, Consumer<CallResult> callback) {
+        int shardId = context.computeShardId(CommitCommands.getKey(command));
+        long startNanos = context.environment().getNanoTime();
+        context.submitInternal(command, result -> {
+            if (!result.isError()) {
+                latencies.recordLatency(shardId, context.environment().getNanoTime() - startNanos);
+            }
+            callback.accept(result);
         });
     }
 
@@ -153,7 +171,6 @@ final class TransactionResolver {
     }
 
     private void sendForget(int shardId) {
-        context.submitInternal(
-                CommitCommands.createForget(requireNonNull(forgetArgumentsByShardId.remove(shardId))), _ -> {});
+        submitCommand(CommitCommands.createForget(requireNonNull(forgetArgumentsByShardId.remove(shardId))), _ -> {});
     }
 }
