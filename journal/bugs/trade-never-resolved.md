@@ -8,7 +8,7 @@
 `TXNRESOLVE` was rolled back. Separately, a `TXNDECIDE` that exceeded a limit stored no abort record: the router dropped the intents, and another send could still commit.
 
 **Fix.** A resolution has no limits, which also frees the keys that release 0.3.0 has locked. `TXNPREPARE` refuses if its steps and its locks together exceed the limit.
-Charging only the locks would miss that sum. Every refusal of a decide command goes through one function, which stores the abort record.
+Charging only the locks would miss that sum. A decide command stores the error of an exceeded limit as its reply, and every other refusal stores an abort record.
 
 **Cost.** A participant with more than 32 MiB of steps and headers gets `TOOLARGE`. No format or protocol change.
 

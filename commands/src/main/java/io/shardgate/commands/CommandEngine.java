@@ -97,9 +97,10 @@ public final class CommandEngine {
                     execution.getScannedKeyCount(),
                     keyspace.getObservedDeadlines(),
                     null,
-                    keyspace.hasIgnoredLock());
+                    keyspace.hasIgnoredLock(),
+                    false);
         } catch (KeyLockedException conflict) {
-            return new ReadResult(RespValues.NULL, 0, 0, null, conflict.getLock(), false);
+            return new ReadResult(RespValues.NULL, 0, 0, null, conflict.getLock(), false, needsSeveralKeys(command));
         }
     }
 
@@ -274,6 +275,15 @@ public final class CommandEngine {
                     RequestIds.REUSED_ERROR_PREFIX + "the request ID was already used for a different command");
         }
         return new WriteResult(original.reply(), List.of(), original.sequence(), true, false, List.of());
+    }
+
+    /** Returns whether locks on different keys can block {@code command}. */
+    static boolean needsSeveralKeys(DataCommand command) {
+        List<byte[]> keys = command.getKeys();
+        return command.type() == CommandType.ERASETAG
+                || command.type() == CommandType.SCAN
+                || command.steps().stream().anyMatch(step -> step.type() == CommandType.SCAN)
+                || keys.stream().anyMatch(key -> !Arrays.equals(key, keys.getFirst()));
     }
 
     static DataCommand parseCommand(byte[][] arguments, boolean isWriteExpected) {

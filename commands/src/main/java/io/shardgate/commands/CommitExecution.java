@@ -129,6 +129,8 @@ final class CommitExecution {
         // The decision precedes the steps, so that a write which exceeds its limit fails as a step.
         saveRow(decisionKey, CommitCommands.getEncodedDecision(command));
         replies.addFirst(executeSteps(keyspace, command.steps()));
+        // The reply must be stored even if it is that of an exceeded limit, or a delayed attempt could still commit.
+        rows.getBudget().removeLimits();
         byte[] reply = TransactionReplies.mergeReplies(CommitCommands.getPartIndexes(command), replies);
         boolean isCommitted = TransactionReplies.isSuccess(reply);
         if (!isCommitted) {

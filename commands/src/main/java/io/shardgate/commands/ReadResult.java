@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadlines null if no examined key has a deadline
  * @param blockingLock if present, the read has no result, and must be executed again once that lock is released
  * @param hasIgnoredLock whether the result is invalid for a read that must see a later sequence
+ * @param needsSeveralKeys whether a lock on another key could block the read after {@code blockingLock}
  */
 public record ReadResult(
         byte[] reply,
@@ -20,9 +21,10 @@ public record ReadResult(
         int scannedKeyCount,
         @Nullable ObservedDeadlines deadlines,
         @Nullable KeyLock blockingLock,
-        boolean hasIgnoredLock) {
+        boolean hasIgnoredLock,
+        boolean needsSeveralKeys) {
     public ReadResult(byte[] reply, long observedSequence, int scannedKeyCount) {
-        this(reply, observedSequence, scannedKeyCount, null, null, false);
+        this(reply, observedSequence, scannedKeyCount, null, null, false, false);
     }
 
     /** Returns whether an equal read of the same rows may get this result. */

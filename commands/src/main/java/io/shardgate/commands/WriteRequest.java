@@ -11,7 +11,6 @@ import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,10 +92,7 @@ public final class WriteRequest {
 
     /** Returns whether the write, which a lock has blocked, needs several keys to be unlocked at once. */
     public boolean needsSeveralKeys() {
-        List<byte[]> keys = listKeys();
-        return getCommand().type() == CommandType.ERASETAG
-                || getCommand().steps().stream().anyMatch(step -> step.type() == CommandType.SCAN)
-                || keys.stream().anyMatch(key -> !Arrays.equals(key, keys.getFirst()));
+        return CommandEngine.needsSeveralKeys(getCommand());
     }
 
     /** Orders the writes that a lock has blocked: first those that release other locks, and last those that lock the key again. */

@@ -263,7 +263,10 @@ class CommitTest {
 
         shard.runLine("DEL {a}:save");
 
-        assertThat(runCommand(decide)).startsWith("-TXNRETRY");
+        assertThat(runCommand(decide)).startsWith("-TOOLARGE");
+        assertThat(runCommand(createDecide(createAttempt(2), "*2\r\n:1\r\n*1\r\n:1\r\n")))
+                .as("another use of the request ID")
+                .startsWith("-REQIDREUSED");
     }
 
     @Test

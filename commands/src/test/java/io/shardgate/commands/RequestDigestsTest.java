@@ -17,6 +17,9 @@ class RequestDigestsTest {
         "HMSET k a 1 b 2, HMSET k b 2 a 1",
         "HDEL k a b c, HDEL k c a b",
         "DEL {p}a {p}b, DEL {p}b {p}a",
+        // These two hash tags have one slot.
+        "DEL a k68769, DEL k68769 a",
+        "TXN 3 DEL a k68769 2 INCR a, TXN 3 DEL k68769 a 2 INCR a",
         "TXN 6 HSET k a 1 b 2 2 HLEN k, TXN 6 HSET k b 2 a 1 2 HLEN k"
     })
     void retryWithAnotherFieldOrderGetsTheStoredReply(String original, String retry) {

@@ -177,6 +177,26 @@ class ExpiryTest {
         assertThat(Long.parseLong(scenario.runCommand("TTL", key).getText())).isBetween(3_500L, 3_600L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-1,true", "1,false"})
+    void wrongClockOfAFollowerAndARouterTogetherDoesNotShiftADeadline(int offsetDays, boolean isOtherFollowerDown) {
+        StorageHost otherFollower = scenario.getSyncFollower(0);
+        restartWithOffset(scenario.getAsyncFollower(0), offsetDays * DAY_MILLIS);
+        restartWithOffset(scenario.router, offsetDays * DAY_MILLIS);
+        if (isOtherFollowerDown) {
+            otherFollower.killProcess();
+            scenario.runForMillis(5_000);
+        }
+        scenario.runCommand("SET", key, "owner", "EX", "3600");
+
+        otherFollower.startProcess();
+        scenario.runForMillis(5_000);
+
+        assertThat(Long.parseLong(scenario.runCommand("PEXPIRETIME", key).getText())
+                        - scenario.getPrimary(0).getWallClockMillis())
+                .isBetween(3_500_000L, 3_600_000L);
+    }
+
     @Test
     void writeThatArrivesWhileBothFollowersAreSilentDoesNotSeeAnExpiredKey() {
         scenario.runCommand("HSET", key, "old", "1");

@@ -15,6 +15,23 @@ import org.junit.jupiter.api.Test;
 /** Transactions of which the router sends a command twice. */
 class TradeResendTest extends TradeFixture {
     @Test
+    void retryOfACommittedTradeGetsItsReplyAlthoughAParticipantNowExceedsALimit() {
+        String trade = "TXN 2 INCR " + sellerKey + ":gold" + (" 4 REQUIRE " + buyerKey + " save EXISTS").repeat(130);
+        runLine("HSET " + buyerKey + " save small");
+        String reply = runLine("SESSION NEW REQID sale " + trade).getElement(1).toString();
+        runLine("HSET " + buyerKey + " save " + "x".repeat(512 << 10));
+
+        assertThat(runLine("SESSION NEW REQID sale " + trade).toString()).endsWith(reply + "]");
+
+        assertThat(runLine("SESSION NEW REQID other " + trade).getText()).startsWith("TOOLARGE");
+        runLine("HSET " + buyerKey + " save small");
+        assertThat(runLine("SESSION NEW REQID other " + trade).getText())
+                .as("a delayed attempt of the refused trade")
+                .startsWith("TOOLARGE");
+        assertThat(runLine("GET " + sellerKey + ":gold")).hasToString("1");
+    }
+
+    @Test
     void viewDoesNotUseTheLateVoteOfADroppedIntent() {
         runLine("SET " + buyerKey + " nothing");
         Predicate<Envelope> isPrepare = isCommand(CommandType.TXNPREPARE).and(Scenario.hasSender(scenario.router));

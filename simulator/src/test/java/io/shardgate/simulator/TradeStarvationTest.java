@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests for two keys of a guild, each of which continuing trades lock in turn. */
@@ -40,6 +43,28 @@ class TradeStarvationTest extends TradeFixture {
             assertThat(replies).singleElement().matches(reply -> !reply.isError());
         }
         assertThat(tradeReplies).hasSizeGreaterThan(100).noneMatch(Reply::isError);
+    }
+
+    /** A node refuses a waiter after 300 ms, and its router sends it again. */
+    @ParameterizedTest
+    @CsvSource({"100,MGET GOLD ITEMS", "400,MGET GOLD ITEMS", "400,TXN 2 INCR GOLD 2 INCR ITEMS"})
+    void requestForBothKeysEndsBesideTheTradesOfADistantRouter(int delayMillis, String request) {
+        List<StorageHost> guildGroup = scenario.cluster.getGroupHosts(1);
+        Host distantRouter = scenario.cluster.getRouters().getLast();
+        scenario.network.delayLinks(
+                (sender, receiver) -> sender.equals(distantRouter) && guildGroup.contains(receiver),
+                delayMillis * Durations.MILLISECOND);
+        for (int index = 0; index < 4; index++) {
+            repeatTrade("TXN 2 INCR SELLER" + index + " 2 INCR " + (index % 2 == 0 ? "GOLD" : "ITEMS"));
+            scenario.runForMillis(delayMillis * 3L / 2);
+        }
+        scenario.runForMillis(5_000);
+
+        for (int round = 0; round < 8; round++) {
+            List<Reply> replies = scenario.startPipeline(substituteKeys(request));
+            scenario.runForMillis(1_900);
+            assertThat(replies).singleElement().matches(reply -> !reply.isError());
+        }
     }
 
     @Test

@@ -6,9 +6,16 @@ import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +72,10 @@ public final class RequestAdmission {
     public Lookup admitRequestId(RowBuffer rows, byte[] requestId, DataCommand command, TimeBounds time) {
         Arguments.checkRequestId(requestId);
         byte[] hashTag = Slots.getHashTag(Objects.requireNonNull(command.findFirstKey()));
+        RequestRecord reordered = findReorderedRecord(rows, requestId, command, hashTag);
+        if (reordered != null) {
+            return new Lookup(hashTag, Lookup.NO_VALUE, reordered, null, null);
+        }
         Uuid uuid = Uuid.parseText(requestId);
         if (uuid != null && uuid.hasTime()) {
             return admitExpiringId(rows, uuid, hashTag, time);
@@ -80,6 +91,43 @@ public final class RequestAdmission {
         return RequestIds.getPrefixLength(requestId) == 0
                 ? lookup
                 : admitPrefixedId(rows, removePrefix(requestId), hashTag, time);
+    }
+
+    /** A retry may reorder the keys of {@code DEL}, and so change the first key. This returns the record of the same command under another of their hash tags. */
+    private static @Nullable RequestRecord findReorderedRecord(
+            RowBuffer rows, byte[] requestId, DataCommand command, byte[] hashTag) {
+        DataCommand first = findFirstKeyedStep(command);
+        if (first.type() != CommandType.DEL || first.getKeys().size() == 1) {
+            return null;
+        }
+        Set<ByteBuffer> visitedTags = new HashSet<>(List.of(ByteBuffer.wrap(hashTag)));
+        OptionalLong digest = OptionalLong.empty();
+        for (byte[] key : first.getKeys()) {
+            byte[] otherTag = Slots.getHashTag(key);
+            RequestRecord record =
+                    visitedTags.add(ByteBuffer.wrap(otherTag)) ? findStoredRecord(rows, otherTag, requestId) : null;
+            if (record == null) {
+                continue;
+            } else if (digest.isEmpty()) {
+                digest = OptionalLong.of(RequestDigests.computeDigest(
+                        command.type() == CommandType.TXNDECIDE
+                                ? CommitCommands.parseTransaction(command.arguments())
+                                : command));
+            }
+            if (record.hasDigest(digest.getAsLong())) {
+                return record;
+            }
+        }
+        return null;
+    }
+
+    private static DataCommand findFirstKeyedStep(DataCommand command) {
+        for (DataCommand step : command.steps()) {
+            if (step.findFirstKey() != null) {
+                return findFirstKeyedStep(step);
+            }
+        }
+        return command;
     }
 
     /** Returns the record that {@link #admitRequestId} would find, without a clock and without a change. */

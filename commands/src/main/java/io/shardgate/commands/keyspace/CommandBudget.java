@@ -34,7 +34,7 @@ public final class CommandBudget {
         return isWrite;
     }
 
-    /** Exempts a write that must not fail, and whose size an earlier write has checked. */
+    /** Exempts the rest of a write that must not fail, and whose size was checked before. */
     public void removeLimits() {
         hasLimits = false;
     }

@@ -10,8 +10,8 @@ import java.util.function.ToLongFunction;
  * What the clocks of a group's reachable members show at one instant, in Unix milliseconds.
  *
  * @param timeMillis the group time: the median of the process clocks, or the earlier of two
- * @param deadlineBaseMillis the start of a new relative deadline: the later of {@code timeMillis} and what it becomes if
- *     the pending steps last
+ * @param deadlineBaseMillis the start of a new relative deadline: the median of the process clocks, the later of two, or what
+ *     {@code timeMillis} becomes if the pending steps last. Either of two clocks may be the wrong one, and a late expiry loses nothing.
  * @param earliestMillis the earliest process clock or wall clock
  * @param latestMillis the latest process clock or wall clock
  * @param confirmedMillis a time that two confirmed clocks have passed, or 0. Neither one wrong clock nor a short error of
@@ -32,7 +32,8 @@ public record GroupTime(
     /** {@code readings} has at least one element, and all are of the same instant. */
     static GroupTime combineReadings(List<ClockReading> readings) {
         int medianIndex = (readings.size() - 1) / 2;
-        long timeMillis = sortTimes(readings, ClockReading::timeMillis)[medianIndex];
+        long[] times = sortTimes(readings, ClockReading::timeMillis);
+        long timeMillis = times[medianIndex];
         long[] laterTimes = sortTimes(readings, ClockReading::getLaterMillis);
         List<ClockReading> confirmed = new ArrayList<>();
         int confirmedAgreeingCount = 0;
@@ -46,7 +47,7 @@ public record GroupTime(
         }
         return new GroupTime(
                 timeMillis,
-                laterTimes[medianIndex],
+                Math.max(times[times.length / 2], laterTimes[medianIndex]),
                 sortTimes(readings, ClockReading::getEarlierMillis)[0],
                 laterTimes[laterTimes.length - 1],
                 confirmed.size() < 2

@@ -54,7 +54,7 @@ final class ExpiredReads {
 
     ExecutionContext createContext(StorageRequest read) {
         long timeMillis = getExpiryMillis();
-        long baseMillis = clock == null || timeMillis == 0 ? 0 : clock.computeDeadlineBase(0);
+        long baseMillis = clock == null || timeMillis == 0 ? 0 : clock.computeDeadlineBase();
         return new ExecutionContext(timeMillis, baseMillis, read.readNanos + read.request.callId());
     }
 

@@ -16,9 +16,6 @@ final class ExpiryClock {
     private final GroupClock groupClock;
     private final GroupState state;
 
-    /** The time in the last write of a router, minus the uptime at its execution. */
-    private long routerOffsetMillis;
-
     ExpiryClock(GroupClock groupClock, GroupState state) {
         this.groupClock = groupClock;
         this.state = state;
@@ -35,23 +32,9 @@ final class ExpiryClock {
         return isEnabled() && getExpiryMillis() == 0;
     }
 
-    /**
-     * Returns the start of a relative deadline, or 0 below the format level of expiry. The group time is too early if one of two clocks is behind, or if their
-     * readings were delayed, so a router's clock raises it as far as one member agrees.
-     *
-     * @param routerMillis the time in a write, or 0 to use the router of the last write
-     */
-    long computeDeadlineBase(long routerMillis) {
-        long uptimeMillis = groupClock.getUptimeMillis();
-        if (routerMillis != 0) {
-            routerOffsetMillis = routerMillis - uptimeMillis;
-        }
-        GroupTime group = groupClock.getTime();
-        long ageMillis = getAgeMillis();
-        long maxMillis = group.clockCount() >= 2 ? group.latestMillis() + ageMillis : Long.MAX_VALUE;
-        return isEnabled()
-                ? Math.clamp(routerOffsetMillis + uptimeMillis, group.deadlineBaseMillis() + ageMillis, maxMillis)
-                : 0;
+    /** Returns the start of a relative deadline, or 0 below the format level of expiry. No router's clock counts, because it may be that of a member's host. */
+    long computeDeadlineBase() {
+        return isEnabled() ? groupClock.getTime().deadlineBaseMillis() + getAgeMillis() : 0;
     }
 
     private long getAgeMillis() {

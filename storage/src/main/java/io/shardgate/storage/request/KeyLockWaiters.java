@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that wait for the key lock of a transaction. Invariant: a cycle of waits ends, because a request whose transaction holds
@@ -49,7 +50,18 @@ final class KeyLockWaiters {
         DEFERRED
     }
 
-    private record Waiter(StorageRequest call, long rank, Reason reason) {}
+    private record Waiter(StorageRequest call, long rank, Reason reason) {
+        Reservation createReservation() {
+            return new Reservation(rank, call.readNanos);
+        }
+    }
+
+    private record Reservation(long rank, long arrivalNanos) {
+        /** Only earlier arrivals count, so that continuing reservations cannot starve {@code prepare}. */
+        boolean precedes(StorageRequest prepare) {
+            return rank <= prepare.getWriteRequest().getWaitRank() && arrivalNanos - prepare.readNanos < 0;
+        }
+    }
 
     private static final class WaitQueue {
         final LockId lockId;
@@ -59,6 +71,10 @@ final class KeyLockWaiters {
 
         /** They ascend by rank. */
         final List<Waiter> waiters = new ArrayList<>();
+
+        /** That of a waiter which was refused for the length of its wait. Its router sends it again. */
+        @Nullable
+        Reservation leftReservation;
 
         /** When the lock's intent exceeds its timeout, once that was looked up. */
         OptionalLong overdueNanos = OptionalLong.empty();
@@ -93,8 +109,7 @@ final class KeyLockWaiters {
     }
 
     /** Dispatches {@code call} again when {@code lock} is released, or refuses it. */
-    void addWaiter(StorageRequest call, KeyLock lock) {
-        boolean isReserving = call.isWrite() ? call.getWriteRequest().needsSeveralKeys() : call.isOvertakenBy(lock);
+    void addWaiter(StorageRequest call, KeyLock lock, boolean isReserving) {
         // The round trip of another read index would end the reservation before the read runs.
         call.isConfirmed |= isReserving && !call.isWrite() && call.isFresh();
         addWaiter(call, lock, isReserving ? Reason.RESERVING : Reason.BLOCKED);
@@ -120,13 +135,11 @@ final class KeyLockWaiters {
         return false;
     }
 
-    /** Only earlier arrivals count, so that continuing reservations cannot starve {@code prepare}. */
     private boolean isReserved(WaitQueue queue, StorageRequest prepare) {
-        long rank = prepare.getWriteRequest().getWaitRank();
-        return queue.waiters.stream()
-                        .anyMatch(waiter -> waiter.reason == Reason.RESERVING
-                                && waiter.rank <= rank
-                                && waiter.call.readNanos - prepare.readNanos < 0)
+        return ((queue.leftReservation != null && queue.leftReservation.precedes(prepare))
+                        || queue.waiters.stream()
+                                .anyMatch(waiter -> waiter.reason == Reason.RESERVING
+                                        && waiter.createReservation().precedes(prepare)))
                 && !isOverdue(queue);
     }
 
@@ -211,6 +224,9 @@ final class KeyLockWaiters {
         for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
             if (!findLockState(queue, true).orElse(!includesUnknown)) {
                 boolean blocksReads = findLockState(queue, false).orElse(!includesUnknown);
+                if (!blocksReads) {
+                    queue.leftReservation = null;
+                }
                 // A deferred prepare command follows the reads too.
                 removeCalls(
                                 queue,
@@ -224,11 +240,7 @@ final class KeyLockWaiters {
         releaseWaiters(true);
         long nowNanos = context.getNanoTime();
         for (WaitQueue queue : List.copyOf(queuesByLockId.values())) {
-            removeCalls(
-                            queue,
-                            waiter -> nowNanos - waiter.call.readNanos >= AdmissionLimits.MAX_BURST_NANOS
-                                    || waiter.call.isExpired(nowNanos))
-                    .forEach(call -> responder.sendRefusal(call, RefusalReason.LOCKED));
+            refuseLongWaiters(queue, nowNanos);
             removeCalls(queue, waiter -> waiter.reason == Reason.DEFERRED && !isReserved(queue, waiter.call))
                     .forEach(dispatcher);
             if (nowNanos - queue.startNanos >= CHECK_INTERVAL_NANOS) {
@@ -238,6 +250,22 @@ final class KeyLockWaiters {
         if (!queuesByLockId.isEmpty()) {
             checkTask.scheduleRun(CHECK_INTERVAL_NANOS);
         }
+    }
+
+    private void refuseLongWaiters(WaitQueue queue, long nowNanos) {
+        Predicate<Waiter> isLong = waiter ->
+                nowNanos - waiter.call.readNanos >= AdmissionLimits.MAX_BURST_NANOS || waiter.call.isExpired(nowNanos);
+        for (Waiter waiter : queue.waiters) {
+            if (waiter.reason == Reason.RESERVING
+                    && isLong.test(waiter)
+                    && (queue.leftReservation == null || waiter.rank < queue.leftReservation.rank)) {
+                queue.leftReservation = waiter.createReservation();
+            }
+        }
+        if (queue.leftReservation != null && isOverdue(queue)) {
+            queue.leftReservation = null;
+        }
+        removeCalls(queue, isLong).forEach(call -> responder.sendRefusal(call, RefusalReason.LOCKED));
     }
 
     private static boolean mustYield(StorageRequest call, KeyLock lock) {
@@ -252,8 +280,9 @@ final class KeyLockWaiters {
     private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<Waiter> filter) {
         List<StorageRequest> calls = new ArrayList<>();
         queue.waiters.removeIf(waiter -> filter.test(waiter) && calls.add(waiter.call));
-        if (!calls.isEmpty() && queue.waiters.isEmpty()) {
-            queuesByLockId.remove(queue.lockId);
+        if (queue.waiters.isEmpty() && queue.leftReservation == null) {
+            // A dispatched request may have created another queue for this lock.
+            queuesByLockId.remove(queue.lockId, queue);
         }
         return calls;
     }

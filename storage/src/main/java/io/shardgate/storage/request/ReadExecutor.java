@@ -255,7 +255,8 @@ final class ReadExecutor {
                 // Only a primary can make further transactions wait for this read.
                 responder.sendRefusal(call, RefusalReason.LOCKED);
             } else {
-                lockWaiters.addWaiter(call, result.blockingLock());
+                lockWaiters.addWaiter(
+                        call, result.blockingLock(), result.needsSeveralKeys() && roles.getRole() instanceof Primary);
             }
             releaseDuplicates(call, replica, sequence, null);
             return;

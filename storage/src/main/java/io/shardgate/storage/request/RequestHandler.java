@@ -130,7 +130,7 @@ public final class RequestHandler {
                 new WriteLocks(responder),
                 (call, lock) -> {
                     largeWrites.endStep(call);
-                    lockWaiters.addWaiter(call, lock);
+                    lockWaiters.addWaiter(call, lock, call.getWriteRequest().needsSeveralKeys());
                 },
                 this::dispatchWrite);
         this.pendingReplies = new PendingReplies(
