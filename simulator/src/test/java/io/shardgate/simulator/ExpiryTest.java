@@ -12,6 +12,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.core.topology.RestoreSource;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespValues;
@@ -79,6 +80,25 @@ class ExpiryTest {
     }
 
     @Test
+    void sweepContinuesDuringAMove() {
+        createKeys(200, 2_000);
+        Fault exportDelay = scenario.network.holdMessages(
+                envelope -> scenario.cluster.getGroupHosts(0).contains(envelope.sender())
+                        && scenario.cluster.getGroupHosts(1).contains(envelope.receiver()));
+        long moveId = scenario.startMove(0, 1);
+
+        scenario.runForMillis(4_000);
+
+        assertThat(scenario.runMoveCommand(new AdminCommand.GetMove(moveId)).hasEnded())
+                .isFalse();
+        assertThat(listStoredKeys()).isEmpty();
+        exportDelay.endFault();
+        assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
+        assertThat(listStoredKeys()).isEmpty();
+        scenario.checkRecovery();
+    }
+
+    @Test
     void readOfManyKeysEndsWhileTheyKeepExpiring() {
         int keyCount = 2_000;
         List<String> keys =
@@ -96,6 +116,30 @@ class ExpiryTest {
         Reply reply = scenario.awaitFirst(scenario.startPipeline("EXISTS " + String.join(" ", keys)));
 
         assertThat(Integer.parseInt(reply.getText())).isBetween(keyCount * 3 / 4, keyCount - 20);
+    }
+
+    @Test
+    void fullGroupDeletesExpiredKeysWithinAPartOfItsReserve() {
+        createKeys(1_000, 60_000);
+        // A volume of this size is full below 100,000 available bytes, and a follower stops at half of that.
+        long volumeBytes = 8_000_000;
+        long freeBytes = 500_000;
+        for (int step = 0; step < 320; step++) {
+            freeBytes -= scenario.runCommand("DEL", key).isError() ? 0 : 5_000;
+            for (StorageHost host : scenario.cluster.getGroupHosts(0)) {
+                host.setVolumeBytes(volumeBytes);
+                host.setForeignBytes(volumeBytes - freeBytes - host.getImage().getUsedBytes());
+            }
+            scenario.runForMillis(200);
+        }
+        assertThat(scenario.runCommand("DEL", key + 0).getText()).startsWith("NOSPACE");
+
+        List<String> unsweptKeys = listStoredKeys();
+        assertThat(unsweptKeys).hasSizeBetween(500, 999);
+        assertThat(scenario.runCommand("GET", unsweptKeys.getFirst()).isNull()).isTrue();
+        assertThat(scenario.runCommand(("EXISTS " + String.join(" ", unsweptKeys)).split(" "))
+                        .getText())
+                .startsWith("NOSPACE");
     }
 
     @Test

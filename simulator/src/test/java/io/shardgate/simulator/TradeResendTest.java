@@ -1,9 +1,11 @@
 package io.shardgate.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.runtime.Envelope;
@@ -58,5 +60,23 @@ class TradeResendTest extends TradeFixture {
         sellerDelay.endFault();
 
         assertThat(scenario.awaitFirst(view).getElement(1)).hasToString("[null, sword]");
+    }
+
+    @Test
+    void committedTradeWhoseReplyWasErasedIsNotReportedAsRefused() {
+        Fault resolutionLoss = scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
+        Predicate<Envelope> isHomeReply = Scenario.hasType(DataReply.class)
+                .and(Scenario.hasSender(scenario.getPrimary(0)))
+                .and(Scenario.hasReceiver(scenario.router));
+        Fault replyLoss = scenario.network.dropMessages(isHomeReply);
+        List<Reply> replies = scenario.startPipeline(formatTrade());
+        scenario.runUntilSent(isHomeReply);
+        runOnOtherRouter("ERASETAG " + new String(Slots.getHashTag(sellerKey.getBytes(UTF_8)), UTF_8));
+        replyLoss.endFault();
+
+        assertThat(scenario.awaitFirst(replies).getText()).startsWith("TIMEOUT the transaction has committed");
+
+        resolutionLoss.endFault();
+        assertTraded(true);
     }
 }

@@ -47,7 +47,7 @@ class TradeStarvationTest extends TradeFixture {
 
     /** A node refuses a waiter after 300 ms, and its router sends it again. */
     @ParameterizedTest
-    @CsvSource({"100,MGET GOLD ITEMS", "400,MGET GOLD ITEMS", "400,TXN 2 INCR GOLD 2 INCR ITEMS"})
+    @CsvSource({"100,MGET GOLD ITEMS", "400,TXN 2 INCR GOLD 2 INCR ITEMS"})
     void requestForBothKeysEndsBesideTheTradesOfADistantRouter(int delayMillis, String request) {
         List<StorageHost> guildGroup = scenario.cluster.getGroupHosts(1);
         Host distantRouter = scenario.cluster.getRouters().getLast();

@@ -15,6 +15,11 @@ public record TimeBounds(
         boolean isCertain,
         long expiryMillis,
         long deadlineBaseMillis) {
+    /** Returns whether keys may have deadlines that the primary cannot judge. */
+    public boolean lacksGroupTime() {
+        return deadlineBaseMillis != 0 && expiryMillis == 0;
+    }
+
     public static TimeBounds createExact(long timeMillis) {
         return new TimeBounds(timeMillis, timeMillis, timeMillis, true, timeMillis, timeMillis);
     }

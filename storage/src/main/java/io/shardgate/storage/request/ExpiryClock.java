@@ -27,11 +27,6 @@ final class ExpiryClock {
         return isEnabled() && group.clockCount() >= 2 ? group.timeMillis() + getAgeMillis() : 0;
     }
 
-    /** Returns whether keys may have deadlines that the primary cannot judge. */
-    boolean lacksGroupTime() {
-        return isEnabled() && getExpiryMillis() == 0;
-    }
-
     /** Returns the start of a relative deadline, or 0 below the format level of expiry. No router's clock counts, because it may be that of a member's host. */
     long computeDeadlineBase() {
         return isEnabled() ? groupClock.getTime().deadlineBaseMillis() + getAgeMillis() : 0;

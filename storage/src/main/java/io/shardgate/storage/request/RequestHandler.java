@@ -25,7 +25,6 @@ import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
-import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import java.util.Optional;
@@ -313,8 +312,7 @@ public final class RequestHandler {
     /** These entries pass no gate, so they stop once a move has appended its handoff. */
     private boolean mayLogMaintenance(Serving current, ShardState shard) {
         WriteGate gate = current.access().findGate(shard.getShardId());
-        return shard.getPhase() == ShardPhase.OWNED
-                && context.space().getGroupLevel() != SpaceLevel.FULL
+        return shard.getPhase().isOwner()
                 && (gate == null || !gate.isSwitching())
                 && !shard.isSplitAppended()
                 && shard.hasTwoCopies()
@@ -403,10 +401,6 @@ public final class RequestHandler {
             heldCalls.holdCall(call, RefusalReason.DAMAGED);
         } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
-        } else if (serving.writes().getExpiryClock().lacksGroupTime()
-                && !call.getWriteRequest().isResolution()) {
-            // The write would take an expired key for a live one. Without a follower, it could not commit either.
-            responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (lockWaiters.deferPrepare(call, shard) || (isLargeStepDue(call) && !largeWrites.beginStep(call))) {
             return;
         } else if (gate == null

@@ -43,7 +43,7 @@ record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space, Me
     /** No single wrong clock changes this time, so a primary without a second clock logs none. */
     private long computeWriteTime() {
         return data.state().getFormatLevel() >= FormatLevels.WRITE_TIMES && clock.getExpiryMillis() != 0
-                ? clock.computeDeadlineBase(0)
+                ? clock.computeDeadlineBase()
                 : ShardWrite.NO_TIME;
     }
 }

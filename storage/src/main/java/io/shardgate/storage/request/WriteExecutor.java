@@ -8,6 +8,7 @@ import io.shardgate.commands.keyspace.ChunkedValue;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.CommandType;
@@ -15,9 +16,11 @@ import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RestartSkips;
+import io.shardgate.storage.runtime.SpaceGuard;
 import io.shardgate.storage.shard.CacheMissException;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,6 +73,11 @@ final class WriteExecutor {
             return;
         }
         TimeBounds time = clock.computeBounds(call);
+        if (time.lacksGroupTime() && !call.getWriteRequest().isResolution()) {
+            // The write would take an expired key for a live one. Without a follower, it could not commit either.
+            context.responder().sendRefusal(call, RefusalReason.UNAVAILABLE);
+            return;
+        }
         ChunkedValue incompleteValue = call.getWriteRequest().findIncompleteValue();
         RecordReader reader = replica.createAppendedReader(speculative == null ? null : speculative.view());
         try {
@@ -111,10 +119,14 @@ final class WriteExecutor {
         }
     }
 
-    /** Frees the shard's expired keys, request records and unused chunks, and converts its keys, while {@code isWritable} holds. */
-    void maintainShard(ShardState shard, BooleanSupplier isWritable) {
+    /** Frees the shard's expired keys, request records and unused chunks, and converts its keys, while {@code mayLog} holds. */
+    void maintainShard(ShardState shard, BooleanSupplier mayLog) {
+        SpaceGuard space = context.node().space();
+        BooleanSupplier hasSpace = () -> mayLog.getAsBoolean() && space.getGroupLevel() != SpaceLevel.FULL;
+        // What no promise needs in time waits for the end of a move.
+        BooleanSupplier isWritable = () -> hasSpace.getAsBoolean() && shard.getPhase() == ShardPhase.OWNED;
         long discardMillis = clock.getDiscardTimeMillis();
-        maintenance.logCleanup(shard, isWritable, reader -> context.engine().expireRequestIds(reader, discardMillis));
+        maintenance.logCleanup(shard, hasSpace, reader -> context.engine().expireRequestIds(reader, discardMillis));
         List<Long> usedSequences = chunkOwners.stream()
                 .map(WriteOperation::getCall)
                 .filter(call -> call.getShardId() == shard.getShardId())
@@ -125,7 +137,7 @@ final class WriteExecutor {
                 shard, isWritable, reader -> context.engine().discardUnreferencedChunks(reader, usedSequences));
         maintenance.startConversion(shard, isWritable);
         trims.startTrim(shard, isWritable);
-        sweeper.startSweep(shard, isWritable);
+        sweeper.startSweep(shard, mayLog);
     }
 
     ExpiryClock getExpiryClock() {
@@ -140,7 +152,7 @@ final class WriteExecutor {
     }
 
     private void logNextChunk(StorageRequest call, ShardState shard, ChunkedValue value, RecordReader reader) {
-        if (!refuseWithoutSpace(call)) {
+        if (!refuseWithoutSpace(call, List.of())) {
             appender.logChanges(shard, value.createNextEntry(reader));
             context.metrics().chunkCounter().accept(1);
             getOperation(call).waitAfterChunk(chunkOwners);
@@ -156,7 +168,7 @@ final class WriteExecutor {
         }
         WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
         if (!result.changes().isEmpty()) {
-            if (refuseWithoutSpace(call)) {
+            if (refuseWithoutSpace(call, result.changes())) {
                 return;
             }
             ShardWrite write = new ShardWrite(shard.getShardId(), result.sequence(), result.changes());
@@ -177,7 +189,7 @@ final class WriteExecutor {
      * Returns whether {@code call} was refused. This follows the lookup of its request ID, so a retry still gets its stored
      * reply, and precedes the log entry, so a refused ID stays unused.
      */
-    private boolean refuseWithoutSpace(StorageRequest call) {
+    private boolean refuseWithoutSpace(StorageRequest call, List<RowChange> changes) {
         SpaceLevel level = context.node().space().getGroupLevel();
         if (level == SpaceLevel.NORMAL
                 || (level == SpaceLevel.LOW && !call.getWriteRequest().mayAddData())) {
@@ -185,6 +197,9 @@ final class WriteExecutor {
         }
         if (call.getWriteRequest().isResolution()) {
             // No new intent is accepted, so these writes are few. Without them, keys would stay locked even for reads.
+            return false;
+        }
+        if (call.getWriteRequest().isExpiry() && context.node().space().hasSpaceForExpiry(changes, false)) {
             return false;
         }
         context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
