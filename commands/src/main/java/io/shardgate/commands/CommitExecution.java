@@ -130,7 +130,7 @@ final class CommitExecution {
         saveRow(decisionKey, CommitCommands.getEncodedDecision(command));
         replies.addFirst(executeSteps(keyspace, command.steps()));
         // The reply must be stored even if it is that of an exceeded limit, or a delayed attempt could still commit.
-        rows.getBudget().removeLimits();
+        keyspace.getRows().getBudget().removeLimits();
         byte[] reply = TransactionReplies.mergeReplies(CommitCommands.getPartIndexes(command), replies);
         boolean isCommitted = TransactionReplies.isSuccess(reply);
         if (!isCommitted) {
