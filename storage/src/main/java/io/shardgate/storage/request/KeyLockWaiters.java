@@ -256,7 +256,7 @@ final class KeyLockWaiters {
         Predicate<Waiter> isLong = waiter ->
                 nowNanos - waiter.call.readNanos >= AdmissionLimits.MAX_BURST_NANOS || waiter.call.isExpired(nowNanos);
         for (Waiter waiter : queue.waiters) {
-            if (waiter.reason == Reason.RESERVING
+            if (Reason.RESERVING == waiter.reason
                     && isLong.test(waiter)
                     && (queue.leftReservation == null || waiter.rank < queue.leftReservation.rank)) {
                 queue.leftReservation = waiter.createReservation();
