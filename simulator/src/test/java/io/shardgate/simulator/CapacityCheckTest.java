@@ -72,6 +72,19 @@ class CapacityCheckTest {
     }
 
     @Test
+    void splitIsRefusedWhileAMemberLacksDescriptors() {
+        AdminCommand split = new AdminCommand.SplitShard(shardIds.getFirst());
+        scenario.getAsyncFollower(0).setDescriptorLimit(100);
+        scenario.runForMillis(500);
+
+        assertThat(runRefusedCommand(split)).contains("file descriptors, but its limit is 100");
+
+        scenario.getAsyncFollower(0).setDescriptorLimit(10_000);
+        scenario.runForMillis(500);
+        scenario.cluster.runCommand(split, AdminResult.Done.class);
+    }
+
+    @Test
     void drainUsesOnlyTargetsWithSpace() {
         smallHost.setForeignBytes(SMALL_VOLUME_BYTES / 2);
         scenario.runForMillis(500);

@@ -1,6 +1,7 @@
 package io.shardgate.coordinator.move;
 
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -70,11 +71,12 @@ public final class SplitTracker {
             return "that needs formatLevel=" + FormatLevels.SHARD_SPLITS + "; run 'cluster upgrade' first";
         } else if (slots.getSlotCount() < 2) {
             return "it has only one slot, " + slots.firstSlot();
+        } else if (!shard.getMoves().isEmpty()) {
+            return "it is moving, as moveId="
+                    + shard.getMoves().getLast().getPlan().moveId();
         }
-        return shard.getMoves().isEmpty()
-                ? ""
-                : "it is moving, as moveId="
-                        + shard.getMoves().getLast().getPlan().moveId();
+        // The members of a running attempt have opened the children already.
+        return isSplitting(shard) ? "" : CapacityCheck.findSplitShortage(state, shard);
     }
 
     /** Returns why a member has refused the attempt of {@code requestId}, or an empty string. */

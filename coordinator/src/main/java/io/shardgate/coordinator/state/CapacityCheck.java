@@ -32,6 +32,10 @@ public final class CapacityCheck {
         Demand addShard(long sizeBytes) {
             return new Demand(byteCount + sizeBytes, shardCount + 1);
         }
+
+        long countDescriptors() {
+            return (long) DESCRIPTORS_PER_SHARD * shardCount + byteCount / BYTES_PER_TABLE_FILE;
+        }
     }
 
     private CapacityCheck() {}
@@ -62,6 +66,16 @@ public final class CapacityCheck {
     /** Counts the moves that are running into {@code target}. */
     public static String findMoveShortage(ClusterState state, Shard shard, Group target) {
         return findShortage(target, sumIncomingMoves(state, target).addShard(shard.getSizeBytes()));
+    }
+
+    /** Checks the descriptors of both children, each of which opens every table file of {@code shard} again. */
+    public static String findSplitShortage(ClusterState state, Shard shard) {
+        Group group = state.getGroups().get(shard.getRoute().groupId());
+        Demand children = Demand.NONE.addShard(shard.getSizeBytes()).addShard(shard.getSizeBytes());
+        return group == null
+                ? ""
+                : findFirstShortage(
+                        group, node -> findDescriptorShortage(node, sumIncomingMoves(state, group), children));
     }
 
     /** Checks that all shards of {@code source} that are not moving fit into the other groups together. */
@@ -220,11 +234,19 @@ public final class CapacityCheck {
         if (requiredBytes > capacity.freeBytes()) {
             return describeSpace(node, capacity, requiredBytes);
         }
+        return findDescriptorShortage(node, demand, Demand.NONE);
+    }
+
+    /** The {@code clones} need their descriptors beside those of the {@code copies}, which include the running ones. */
+    private static String findDescriptorShortage(Node node, Demand copies, Demand clones) {
+        NodeCapacity capacity = node.getHeartbeat().capacity();
+        if (capacity == null) {
+            return "";
+        }
         // The reserved descriptors are for further connections and table files.
         long requiredCount = capacity.openDescriptorCount()
-                + Math.max(
-                        capacity.pendingDescriptorCount(),
-                        (long) DESCRIPTORS_PER_SHARD * demand.shardCount() + demand.byteCount() / BYTES_PER_TABLE_FILE)
+                + Math.max(capacity.pendingDescriptorCount(), copies.countDescriptors())
+                + clones.countDescriptors()
                 + Math.min(capacity.descriptorLimit() / 4, MAX_RESERVED_DESCRIPTOR_COUNT);
         return requiredCount <= capacity.descriptorLimit()
                 ? ""
