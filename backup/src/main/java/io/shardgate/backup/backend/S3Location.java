@@ -31,6 +31,9 @@ record S3Location(
         }
         Map<String, String> parameters = parseParameters(url);
         String endpointText = parameters.getOrDefault("endpoint", environment.getOrDefault("AWS_ENDPOINT_URL", ""));
+        if (endpointText.contains("@")) {
+            throw new IOException("an S3 endpoint must have no user or password; name a file with ?credentials=");
+        }
         URI endpoint = ObjectStores.parseUrl(endpointText);
         if (!endpointText.matches("https?://.+") || endpoint.getHost() == null) {
             throw new IOException(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -159,6 +160,10 @@ final class S3Store implements ObjectStore {
         if (keyId == null || secretKey == null) {
             throw new IllegalArgumentException(
                     "file=" + file + " must have aws_access_key_id and aws_secret_access_key in its section [default]");
+        } else if (Stream.of(keyId, secretKey, sessionToken)
+                .anyMatch(value -> value != null && !value.matches("[ -~]*"))) {
+            // The HTTP client would quote such a value in its error.
+            throw new IllegalArgumentException("file=" + file + " must have each credential on one line, in ASCII");
         }
         return sessionToken == null
                 ? AwsBasicCredentials.create(keyId, secretKey)

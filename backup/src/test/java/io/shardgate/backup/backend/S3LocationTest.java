@@ -30,6 +30,7 @@ class S3LocationTest {
     @CsvSource({
         "s3://saves, needs ?endpoint=",
         "s3://saves?endpoint=host, needs ?endpoint=",
+        "s3://saves?endpoint=https://user:secret@127.0.0.1:1, no user or password",
         "s3://key:secret@saves, without keys",
         "s3://saves?password=secret, parameter='password'"
     })

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +42,14 @@ class S3StoreTest {
     private volatile Listing listing = Listing.VERSION_2;
     private HttpServer server;
     private ObjectStore store;
+    private Path credentials;
 
     @BeforeEach
     void startServer(@TempDir Path directory) throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", this::handleRequest);
         server.start();
-        Path credentials = Files.writeString(
+        credentials = Files.writeString(
                 directory.resolve("keys"), "[default]\naws_access_key_id = test\naws_secret_access_key = test\n");
         store = new ObjectStores()
                 .openStore("s3://saves?endpoint=http://127.0.0.1:"
@@ -81,6 +83,16 @@ class S3StoreTest {
     void writeHasTheChecksumThatALockedBucketRequires() throws IOException {
         store.putObject("d/a", "abc".getBytes(UTF_8));
         assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+    }
+
+    @Test
+    void wrappedSessionTokenIsRefusedWithoutRepeatingIt() throws IOException {
+        Files.writeString(credentials, "aws_session_token = hidden\n  hidden\n", StandardOpenOption.APPEND);
+
+        assertThatIOException()
+                .isThrownBy(() -> store.listObjects("d", "", "~"))
+                .withMessageContaining("on one line")
+                .withMessageNotContaining("hidden");
     }
 
     private void handleRequest(HttpExchange exchange) throws IOException {

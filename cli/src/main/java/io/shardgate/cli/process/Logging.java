@@ -19,6 +19,7 @@ import io.shardgate.cli.text.CliException;
 import io.shardgate.server.ProcessRunner;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +78,11 @@ public final class Logging extends ContextAwareBase implements Configurator {
         Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.convertAnSLF4JLevel(level));
         root.addAppender(queue);
-        if (level == org.slf4j.event.Level.INFO) {
+        if (level.toInt() < org.slf4j.event.Level.INFO.toInt()) {
+            // The S3 library and the JDK's HTTP client would log the headers of each request, with its credentials.
+            List.of("software.amazon", "sun.net.www")
+                    .forEach(name -> context.getLogger(name).setLevel(Level.INFO));
+        } else if (level == org.slf4j.event.Level.INFO) {
             // ZooKeeper and Curator warn, with a stack trace, of each attempt to reach a stopped member.
             context.getLogger("org.apache").setLevel(Level.ERROR);
         }

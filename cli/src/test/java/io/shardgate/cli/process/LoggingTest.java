@@ -26,6 +26,19 @@ class LoggingTest {
     }
 
     @Test
+    void omitsTheRequestHeadersOfTheS3LibraryAtEveryLevel(@TempDir Path directory) throws IOException {
+        Logging.configureServerLog(directory.resolve("node.log"), Level.TRACE);
+        LoggerFactory.getLogger("software.amazon.awssdk.http.auth.aws.internal.signer.DefaultV4RequestSigner")
+                .debug("x-amz-security-token:hidden");
+        LoggerFactory.getLogger(LoggingTest.class).debug("visible");
+        ((LoggerContext) LoggerFactory.getILoggerFactory()).reset();
+
+        assertThat(Files.readString(directory.resolve("node.log")))
+                .contains("visible")
+                .doesNotContain("hidden");
+    }
+
+    @Test
     void boundsLogFilesAndEscapesControlCharacters(@TempDir Path parent) throws IOException {
         Path directory = parent.resolve("100% (full)");
         Logging.configureServerLog(directory.resolve("node.log"), Level.INFO);
