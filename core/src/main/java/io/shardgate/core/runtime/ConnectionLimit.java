@@ -24,18 +24,24 @@ public final class ConnectionLimit<T> {
 
     /** Returns the displaced connection, which the caller must close. */
     public synchronized @Nullable T addConnection(T connection, String host) {
-        T displaced = null;
-        if (hostsByConnection.size() >= maxConnectionCount) {
-            Integer highestCount = Collections.max(countsByHost.values());
-            displaced = hostsByConnection.entrySet().stream()
-                    .filter(entry -> highestCount.equals(countsByHost.get(entry.getValue())))
-                    .findFirst()
-                    .orElseThrow()
-                    .getKey();
-            removeConnection(displaced);
-        }
+        T displaced = hostsByConnection.size() >= maxConnectionCount ? displaceConnection() : null;
         hostsByConnection.put(connection, host);
         countsByHost.merge(host, 1, Integer::sum);
+        return displaced;
+    }
+
+    /** Removes and returns the connection that must give way, or null if there is none. */
+    public synchronized @Nullable T displaceConnection() {
+        if (hostsByConnection.isEmpty()) {
+            return null;
+        }
+        Integer highestCount = Collections.max(countsByHost.values());
+        T displaced = hostsByConnection.entrySet().stream()
+                .filter(entry -> highestCount.equals(countsByHost.get(entry.getValue())))
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+        removeConnection(displaced);
         return displaced;
     }
 

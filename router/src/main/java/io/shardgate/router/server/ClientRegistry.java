@@ -1,9 +1,8 @@
 package io.shardgate.router.server;
 
+import io.shardgate.core.runtime.ConnectionLimit;
 import io.shardgate.router.diagnosis.ClientInfo;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,8 @@ import java.util.function.Predicate;
 final class ClientRegistry {
     private final RespServerSettings settings;
     private final Set<RespChannelHandler> handlers = ConcurrentHashMap.newKeySet();
-    private final SequencedSet<RespChannelHandler> unauthenticatedHandlers = new LinkedHashSet<>();
+    private final ConnectionLimit<RespChannelHandler> unauthenticatedHandlers =
+            new ConnectionLimit<>(Integer.MAX_VALUE);
     private final AtomicLong lastClientId = new AtomicLong();
     private volatile boolean isDraining;
 
@@ -28,28 +28,32 @@ final class ClientRegistry {
 
     /**
      * Returns false if the server is draining, or if authenticated connections have reached the limit. At the limit, a new
-     * connection replaces the oldest unauthenticated one.
+     * connection replaces the oldest unauthenticated one of the host that has the most.
      */
     synchronized boolean addClient(RespChannelHandler handler) {
-        boolean isFull = handlers.size() >= settings.maxConnectionCount();
-        if (isDraining || (isFull && unauthenticatedHandlers.isEmpty())) {
+        if (isDraining) {
             return false;
-        } else if (isFull) {
-            unauthenticatedHandlers.removeFirst().closeUnlessAuthenticated();
+        } else if (handlers.size() >= settings.maxConnectionCount()) {
+            RespChannelHandler displaced = unauthenticatedHandlers.displaceConnection();
+            if (displaced == null) {
+                return false;
+            }
+            displaced.closeUnlessAuthenticated();
         }
         return handlers.add(handler);
     }
 
     synchronized void addUnauthenticatedClient(RespChannelHandler handler) {
-        unauthenticatedHandlers.add(handler);
+        String address = handler.getInfo().getAddress();
+        var _ = unauthenticatedHandlers.addConnection(handler, address.substring(0, address.lastIndexOf(':') + 1));
     }
 
     synchronized void removeUnauthenticatedClient(RespChannelHandler handler) {
-        unauthenticatedHandlers.remove(handler);
+        unauthenticatedHandlers.removeConnection(handler);
     }
 
     synchronized void removeClient(RespChannelHandler handler) {
-        unauthenticatedHandlers.remove(handler);
+        unauthenticatedHandlers.removeConnection(handler);
         if (handlers.remove(handler) && isDraining) {
             notifyAll();
         }
