@@ -6,6 +6,7 @@ import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Reports a router process to every coordinator, so that a newly elected one already knows which routers are down, and
@@ -16,9 +17,12 @@ public final class RouterHeartbeats {
 
     private final Environment environment;
     private final List<String> coordinatorAddresses;
+    private final Supplier<String> problemSupplier;
     private boolean isStopping;
 
-    public RouterHeartbeats(Environment environment, List<String> coordinatorAddresses) {
+    public RouterHeartbeats(
+            Environment environment, List<String> coordinatorAddresses, Supplier<String> problemSupplier) {
+        this.problemSupplier = problemSupplier;
         this.environment = environment;
         this.coordinatorAddresses = coordinatorAddresses;
     }
@@ -37,7 +41,8 @@ public final class RouterHeartbeats {
         for (String address : environment.getCoordinatorAddresses(coordinatorAddresses)) {
             Peer coordinator = environment.getCoordinatorPeer(address);
             if (coordinator.isWritable()) {
-                coordinator.sendMessage(new RouterHeartbeat(environment.getNodeId(), isStopping));
+                coordinator.sendMessage(
+                        new RouterHeartbeat(environment.getNodeId(), isStopping, problemSupplier.get()));
             }
         }
     }

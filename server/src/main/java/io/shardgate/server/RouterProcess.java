@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class RouterProcess extends ServerProcess {
     private final RouterProcessSettings settings;
     private @Nullable RespServer respServer;
     private Runnable stopReporter = () -> {};
+    private Supplier<String> problemSupplier = () -> "";
 
     private RouterProcess(RouterProcessSettings settings, LearnedCoordinators learned) {
         super(settings.process(), learned);
@@ -73,7 +75,7 @@ public final class RouterProcess extends ServerProcess {
         respServer = addResource(new RespServer(loops, settings.process().listenAddress(), serverSettings));
         NettyEnvironment firstEnvironment = loops.getFirst().environment();
         RouterHeartbeats heartbeats =
-                new RouterHeartbeats(firstEnvironment, settings.process().coordinatorAddresses());
+                new RouterHeartbeats(firstEnvironment, settings.process().coordinatorAddresses(), problemSupplier);
         firstEnvironment.execute(heartbeats::sendPeriodically);
         stopReporter = () -> firstEnvironment.execute(heartbeats::reportStop);
         httpServer.setReadinessCheck(() -> loops.stream()
@@ -90,6 +92,7 @@ public final class RouterProcess extends ServerProcess {
         UsersFile usersFile =
                 new UsersFile(settings.usersFile(), settings.process().security());
         addResource(usersFile.startPolling());
+        problemSupplier = usersFile::getProblem;
         return settings.createRouterSettings().withUsers(usersFile.getUsers());
     }
 

@@ -1,5 +1,8 @@
 package io.shardgate.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.router.dispatch.ClientUsers;
 import io.shardgate.router.dispatch.ClientUsers.Definition;
 import io.shardgate.transport.security.Secret;
@@ -10,41 +13,57 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A router's users are those of the last valid content of {@code --users-file}. No message quotes a line, which holds passwords. */
+/**
+ * A router's users are those of the last valid content of {@code --users-file}, without any that an invalid content no longer names.
+ * No message quotes a line, which holds passwords.
+ */
 final class UsersFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(UsersFile.class);
     private static final long POLL_INTERVAL_MILLIS = 250;
     private static final long MAX_FILE_BYTES = 1 << 20;
-    private static final Pattern LINE_PATTERN = Pattern.compile(
-            "([!-~]{1,128})\\s+(read-only|read-write)\\s+([^#\\s]\\S{0,1023})(?:\\s+([^#\\s]\\S{0,1023}))?");
+    private static final Pattern LINE_PATTERN =
+            Pattern.compile("([!-~]{1,128}) (read-only|read-write) ([^# ][^ ]{0,1023})(?: ([^# ][^ ]{0,1023}))?");
+    private static final Pattern WHITE_SPACE = Pattern.compile("\\s+", Pattern.UNICODE_CHARACTER_CLASS);
+    /** U+FFFD stands for bytes that are not UTF-8. */
+    private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile("[\\p{Cc}\\p{Cf}\\x{FFFD}&&\\S]");
 
     private final Path file;
     private final SecuritySettings security;
     private final ClientUsers users;
     private List<Definition> appliedDefinitions;
-    private List<Definition> lastReadDefinitions;
-    private @Nullable String lastError;
+    private String lastReadText;
+    private volatile String problem = "";
 
     /** Throws IllegalArgumentException unless {@code file} is valid. */
     UsersFile(Path file, SecuritySettings security) {
         this.file = file;
         this.security = security;
-        appliedDefinitions = readDefinitions();
-        lastReadDefinitions = appliedDefinitions;
+        lastReadText = readText();
+        appliedDefinitions = parseDefinitions(lastReadText);
+        if (appliedDefinitions.isEmpty()) {
+            throw createError("it defines no user, and there is no client password");
+        }
         users = new ClientUsers(appliedDefinitions);
     }
 
     ClientUsers getUsers() {
         return users;
+    }
+
+    /** Returns why the file's content is not in force, or an empty string. */
+    String getProblem() {
+        return problem;
     }
 
     /** Polls the content, because a watch or a modification time misses the replacement of a symbolic link, as in Kubernetes. */
@@ -58,25 +77,57 @@ final class UsersFile {
     /** Applies a content that two consecutive calls have read, because one may see a file that is being written. */
     void pollFile() {
         try {
-            List<Definition> definitions = readDefinitions();
-            if (definitions.equals(lastReadDefinitions) && !definitions.equals(appliedDefinitions)) {
-                users.replaceUsers(definitions);
-                appliedDefinitions = definitions;
-                LOGGER.info("Reloaded --users-file {}: userCount={}", file, definitions.size());
+            String text = readText();
+            boolean isStable = text.equals(lastReadText);
+            lastReadText = text;
+            if (isStable) {
+                applyText(text);
+                problem = "";
             }
-            lastReadDefinitions = definitions;
-            lastError = null;
         } catch (IllegalArgumentException e) {
-            if (lastError == null || !lastError.equals(e.getMessage())) {
-                LOGGER.error("Keeping the former users: {}", e.getMessage());
+            String message = requireNonNull(e.getMessage());
+            if (!problem.equals(message)) {
+                LOGGER.error("Keeping the former users that the file has not removed: {}", message);
             }
-            lastError = e.getMessage();
+            problem = message;
         }
     }
 
-    private List<Definition> readDefinitions() {
+    private void applyText(String text) {
+        try {
+            applyDefinitions(parseDefinitions(text));
+        } catch (IllegalArgumentException e) {
+            // A mistake in one line must neither preserve a removed user nor lock out the others.
+            Set<String> names = splitLines(INVISIBLE_CHARACTERS.matcher(text).replaceAll("")).stream()
+                    .map(line -> line.split(" ", 2)[0])
+                    .collect(Collectors.toSet());
+            applyDefinitions(appliedDefinitions.stream()
+                    .filter(definition -> names.contains(definition.name())
+                            || (security.clientPassword() != null
+                                    && definition.name().equals(ClientUsers.DEFAULT_NAME)))
+                    .toList());
+            throw e;
+        }
+    }
+
+    private void applyDefinitions(List<Definition> definitions) {
+        if (!definitions.equals(appliedDefinitions)) {
+            users.replaceUsers(definitions);
+            appliedDefinitions = definitions;
+            LOGGER.info("Reloaded --users-file {}: userCount={}", file, definitions.size());
+        }
+    }
+
+    /** Returns the lines with one space between their fields. */
+    private static List<String> splitLines(String text) {
+        return text.lines()
+                .map(line -> WHITE_SPACE.matcher(line).replaceAll(" ").strip())
+                .toList();
+    }
+
+    private List<Definition> parseDefinitions(String text) {
         Map<String, Definition> definitionsByName = new LinkedHashMap<>();
-        List<String> lines = readText().lines().map(String::strip).toList();
+        List<String> lines = splitLines(text);
         for (int index = 0; index < lines.size(); index++) {
             if (!lines.get(index).isEmpty() && !lines.get(index).startsWith("#")) {
                 Definition definition = parseLine(lines.get(index), index + 1);
@@ -84,9 +135,6 @@ final class UsersFile {
                     throw createError("line " + (index + 1) + " repeats the name of an earlier line");
                 }
             }
-        }
-        if (definitionsByName.isEmpty()) {
-            throw createError("it defines no user");
         }
         Secret password = security.clientPassword();
         if (password != null
@@ -99,7 +147,9 @@ final class UsersFile {
 
     private Definition parseLine(String line, int lineNumber) {
         Matcher fields = LINE_PATTERN.matcher(line);
-        if (!fields.matches()) {
+        if (INVISIBLE_CHARACTERS.matcher(line).find()) {
+            throw createError("line " + lineNumber + " has an invisible character, or is not UTF-8");
+        } else if (!fields.matches()) {
             throw createError("line " + lineNumber + " is not 'NAME read-only|read-write PASSWORD [PASSWORD]'");
         }
         List<String> passwords =
@@ -120,9 +170,9 @@ final class UsersFile {
             if (Files.size(file) > MAX_FILE_BYTES || !Files.isRegularFile(file)) {
                 throw createError("it is not a regular file of at most " + MAX_FILE_BYTES + " bytes");
             }
-            return Files.readString(file).replaceFirst("\\A\\x{FEFF}", "");
+            return new String(Files.readAllBytes(file), UTF_8).replaceFirst("\\A\\x{FEFF}", "");
         } catch (IOException e) {
-            throw createError("cannot read it as UTF-8 text: " + e);
+            throw createError("cannot read it: " + e);
         }
     }
 

@@ -38,8 +38,9 @@ class UsersFileFuzzTest {
                 refusalCount++;
                 continue;
             }
-            Files.readAllLines(file).stream()
-                    .map(String::strip)
+            new String(Files.readAllBytes(file), UTF_8)
+                    .lines()
+                    .map(line -> line.replace('\u00a0', ' ').strip())
                     .filter(line -> !line.isEmpty() && !line.startsWith("#"))
                     .forEach(line -> assertUserIsDefined(users, List.of(line.split("[ \t]+", -1))));
         }

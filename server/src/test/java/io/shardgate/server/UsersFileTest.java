@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UsersFileTest {
     private static final SecuritySettings SECURITY =
@@ -23,7 +25,7 @@ class UsersFileTest {
 
     @ParameterizedTest
     @CsvSource({
-        "'', no user",
+        "game read-only hid\u200bden, line 1 has an invisible character",
         "game hidden, line 1 is not",
         "game read-only, line 1 is not",
         "game read-only hidden #comment, line 1 is not",
@@ -55,6 +57,51 @@ class UsersFileTest {
         assertThat(isAccepted(file, "game", "old")).isFalse();
         assertThat(isAccepted(file, "game", "new")).isTrue();
         assertThat(isAccepted(file, "default", "hidden-client")).isTrue();
+    }
+
+    @Test
+    void refusesToStartWithoutAnyLogin() {
+        assertThatThrownBy(() -> new UsersFile(writeFile(""), SecuritySettings.NONE))
+                .hasMessageContaining("no user");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "# contractor read-write old"})
+    void removesTheLastUser(String remainingText) throws IOException {
+        UsersFile file = new UsersFile(writeFile("contractor read-write old"), SECURITY);
+
+        writeFile(remainingText);
+        file.pollFile();
+        file.pollFile();
+
+        assertThat(isAccepted(file, "contractor", "old")).isFalse();
+        assertThat(isAccepted(file, "default", "hidden-client")).isTrue();
+        assertThat(file.getProblem()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"game read-write old # comment, UTF-8", "game read-write old, UTF-16"})
+    void invalidFileStillRemovesAUserAndIsAProblem(String text, String charsetName) throws IOException {
+        Path path = writeFile("game read-write old\ncontractor read-write old");
+        UsersFile file = new UsersFile(path, SECURITY);
+
+        Files.writeString(path, text, Charset.forName(charsetName));
+        file.pollFile();
+        file.pollFile();
+
+        assertThat(isAccepted(file, "contractor", "old")).isFalse();
+        assertThat(isAccepted(file, "game", "old")).isTrue();
+        assertThat(isAccepted(file, "default", "hidden-client")).isTrue();
+        assertThat(file.getProblem()).contains("line 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"game read-write old\u00a0new", "game\tread-write old\u3000new\u00a0"})
+    void anyWhiteSpaceSeparatesPasswords(String text) throws IOException {
+        UsersFile file = new UsersFile(writeFile(text), SECURITY);
+
+        assertThat(isAccepted(file, "game", "old")).isTrue();
+        assertThat(isAccepted(file, "game", "new")).isTrue();
     }
 
     private Path writeFile(String text) throws IOException {

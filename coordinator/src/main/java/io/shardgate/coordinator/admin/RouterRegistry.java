@@ -10,6 +10,7 @@ import io.shardgate.core.runtime.Peer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -26,7 +27,7 @@ public final class RouterRegistry {
 
     private final Set<Peer> openConnections = new HashSet<>();
 
-    private record Contact(Peer connection, long lastHeartbeatNanos, boolean isStopping) {}
+    private record Contact(Peer connection, long lastHeartbeatNanos, boolean isStopping, String problem) {}
 
     public RouterRegistry(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -35,7 +36,8 @@ public final class RouterRegistry {
     public void handleHeartbeat(Peer sender, RouterHeartbeat heartbeat) {
         openConnections.add(sender);
         contactsByRouterId.putLast(
-                heartbeat.routerId(), new Contact(sender, nanoClock.getAsLong(), heartbeat.isStopping()));
+                heartbeat.routerId(),
+                new Contact(sender, nanoClock.getAsLong(), heartbeat.isStopping(), heartbeat.problem()));
         removeExpiredContacts();
     }
 
@@ -55,10 +57,19 @@ public final class RouterRegistry {
         removeExpiredContacts();
         return new TreeMap<>(contactsByRouterId)
                 .entrySet().stream()
-                        .filter(entry -> !entry.getValue().isStopping() && !isRunning(entry.getValue()))
-                        .map(entry -> "router " + entry.getKey() + " is down; its last heartbeat was "
-                                + NANOSECONDS.toSeconds(getSilenceNanos(entry.getValue())) + " s ago")
+                        .filter(entry -> !entry.getValue().isStopping())
+                        .flatMap(entry -> findProblem(entry.getKey(), entry.getValue()).stream())
                         .toList();
+    }
+
+    private Optional<String> findProblem(String routerId, Contact contact) {
+        if (!isRunning(contact)) {
+            return Optional.of("router " + routerId + " is down; its last heartbeat was "
+                    + NANOSECONDS.toSeconds(getSilenceNanos(contact)) + " s ago");
+        }
+        return contact.problem().isEmpty()
+                ? Optional.empty()
+                : Optional.of("router " + routerId + ": " + contact.problem());
     }
 
     private boolean isRunning(Contact contact) {

@@ -47,9 +47,18 @@ class RouterRegistryTest {
         assertThat(registry.listProblems()).isEmpty();
     }
 
+    @Test
+    void listsTheProblemOfARouterUntilItEnds() {
+        registry.handleHeartbeat(new RecordingPeer(), new RouterHeartbeat("a", false, "its users file is invalid"));
+        assertThat(registry.listProblems()).containsExactly("router a: its users file is invalid");
+
+        sendHeartbeat("a", false);
+        assertThat(registry.listProblems()).isEmpty();
+    }
+
     private Peer sendHeartbeat(String routerId, boolean isStopping) {
         Peer connection = new RecordingPeer();
-        registry.handleHeartbeat(connection, new RouterHeartbeat(routerId, isStopping));
+        registry.handleHeartbeat(connection, new RouterHeartbeat(routerId, isStopping, ""));
         return connection;
     }
 }

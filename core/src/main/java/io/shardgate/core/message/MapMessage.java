@@ -35,9 +35,16 @@ public sealed interface MapMessage extends Message {
         }
     }
 
-    /** Tells every coordinator that a router process is running, or is stopping after SIGTERM. It has no answer. */
+    /**
+     * Tells every coordinator that a router process is running, or is stopping after SIGTERM. It has no answer.
+     *
+     * @param problem what an operator must correct on the router, or an empty string
+     */
     @Tag(135)
-    record RouterHeartbeat(@Tag(1) String routerId, @Tag(2) boolean isStopping) implements MapMessage {}
+    record RouterHeartbeat(
+            @Tag(1) String routerId,
+            @Tag(2) boolean isStopping,
+            @Tag(3) String problem) implements MapMessage {}
 
     /** Tells every coordinator that a TLS certificate of a process expires soon, or has expired. It has no answer. */
     @Tag(value = 136, level = 4)
