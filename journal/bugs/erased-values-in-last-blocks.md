@@ -8,4 +8,4 @@
 
 **Fix.** A copy is padded with zeros, up to the length of the slot's previous copy. Writing the whole slot each time would double that write for every batch.
 
-**Test.** `SegmentFilesTest.copiesOfLastBlocksKeepNoBytesOfEarlierSegments`.
+**Test.** `BlockBackupsTest.shortCopiesKeepNoBytesOfEarlierOnes`.

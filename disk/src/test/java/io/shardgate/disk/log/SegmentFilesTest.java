@@ -1,7 +1,6 @@
 package io.shardgate.disk.log;
 
 import static io.shardgate.disk.DiskFixtures.invertByte;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -45,22 +44,6 @@ class SegmentFilesTest extends LogTestBase {
         assertThat(fixture.listSegments())
                 .allMatch(path -> path.getFileName().toString().matches("[0-9]{12}\\.log"));
         assertLogHolds(entries);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1_000, 4_040})
-    void copiesOfLastBlocksKeepNoBytesOfEarlierSegments(int payloadBytes) throws IOException {
-        byte[] payload = new byte[payloadBytes];
-        Arrays.fill(payload, (byte) 'x');
-        SegmentedLog log = fixture.openLog();
-        for (int count = 0; count < 200; count++) {
-            log.appendEntries(List.of(new LogEntry(1, payload)));
-        }
-
-        log.resetLog(1_000);
-
-        assertThat(Files.readString(fixture.getDirectory().resolve(BlockBackups.FILE_NAME), ISO_8859_1))
-                .doesNotContain("xxxxxxxx");
     }
 
     /** Format 1 wrote the digits of the default locale, which sort after those of later segments. */
