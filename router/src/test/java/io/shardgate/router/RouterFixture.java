@@ -9,6 +9,7 @@ import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MapMessage.OutageNotice;
@@ -175,6 +176,23 @@ public final class RouterFixture {
     public void sendRefusal(
             SentMessage<DataRequest> request, RefusalReason reason, ShardRoute shard, GroupRoute group) {
         deliverMessage(request.address(), new DataRefusal(request.message().callId(), reason, shard, group, HINTS));
+    }
+
+    /** Advances the time while a follower of shard 0 answers the router's probes for an outage. Returns the other requests. */
+    public List<SentMessage<DataRequest>> answerProbesForMillis(long durationMillis) {
+        List<SentMessage<DataRequest>> otherRequests = new ArrayList<>();
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+            deliverMessage("a1", new RouteReply(CLUSTER_ID, INITIAL_MAP.groups().getFirst()));
+            environment.advanceMillis(10);
+            for (SentMessage<DataRequest> request : takeRequests()) {
+                if (formatCommand(request).equals("TYPE probe")) {
+                    sendReply(request, "+none\r\n", 1);
+                } else {
+                    otherRequests.add(request);
+                }
+            }
+        }
+        return otherRequests;
     }
 
     /** Advances the time while the coordinator reports that shard 0 is down. */

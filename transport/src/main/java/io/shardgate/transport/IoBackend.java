@@ -7,6 +7,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
@@ -16,6 +17,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.lang.reflect.Method;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import jdk.net.ExtendedSocketOptions;
 
@@ -37,7 +40,9 @@ public enum IoBackend {
     private static final int MAX_KEEPALIVE_IDLE_SECONDS = 600;
 
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
-    private static final int TCP_ESTABLISHED = 1;
+
+    /** {@code ESTABLISHED}, {@code FIN_WAIT1} and {@code FIN_WAIT2}. */
+    private static final Set<Integer> TCP_STATES_OF_OPEN_PEER = Set.of(1, 4, 5);
 
     /** Returns epoll where it is available, and NIO elsewhere. */
     public static IoBackend detectDefault() {
@@ -77,16 +82,26 @@ public enum IoBackend {
         return false;
     }
 
+    /** Returns whether the kernel has received the peer's close or reset, possibly behind unread input. Always false with NIO. */
+    public static boolean hasPeerClosed(Channel channel) {
+        return channel instanceof EpollSocketChannel socket
+                && socket.isActive()
+                && !TCP_STATES_OF_OPEN_PEER.contains(socket.tcpInfo().state());
+    }
+
     /**
-     * Returns whether the peer's kernel has acknowledged all transmitted data of {@code channel}, and has neither closed nor reset the
-     * connection. NIO cannot tell, and assumes it of an active channel.
+     * Lets an epoll channel resume reading after it has paused behind its peer's close. Netty removes a socket without any event flag from
+     * epoll, and cannot add it again. It prevents that after the end of the input with the same flag.
      */
-    public static boolean isOutputAcknowledged(Channel channel) {
-        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-            EpollTcpInfo info = socket.tcpInfo();
-            return info.state() == TCP_ESTABLISHED && info.unacked() == 0;
+    public static void keepRegistered(Channel channel) {
+        try {
+            Method setFlag = Class.forName("io.netty.channel.epoll.AbstractEpollChannel")
+                    .getDeclaredMethod("setFlag", int.class);
+            setFlag.setAccessible(true);
+            setFlag.invoke(channel, EpollIoOps.EPOLLET.value());
+        } catch (ReflectiveOperationException error) {
+            throw new LinkageError("cannot set EPOLLET on channel=" + channel, error);
         }
-        return channel.isActive();
     }
 
     /** Sets the socket options of a connection between processes. */

@@ -64,16 +64,6 @@ public interface ClientChannel {
         return 0;
     }
 
-    /** Returns the number of bytes written so far. */
-    default long getWrittenBytes() {
-        return 0;
-    }
-
-    /** Returns whether the client's kernel has acknowledged all transmitted output, without a close or reset. */
-    default boolean isOutputAcknowledged() {
-        return false;
-    }
-
     /** Returns whether the channel holds too much input to read up to {@link ClientConnection#getRequiredInputOffset}. */
     default boolean isAtInputLimit() {
         return false;

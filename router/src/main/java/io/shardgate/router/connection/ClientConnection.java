@@ -4,6 +4,7 @@ import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.Router;
 import io.shardgate.router.diagnosis.ClientInfo;
+import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.List;
 import java.util.OptionalInt;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * It runs on the thread of its {@link Router} and uses no socket, so the simulator can drive it.
  */
 public final class ClientConnection {
+    private static final CallResult EVICTED = CallResult.createError(
+            CallResult.Status.CLUSTERDOWN,
+            "not executed, because its client paused while sending it, and other clients needed the memory");
 
     private final Router router;
     private final ClientChannel channel;
@@ -62,7 +66,7 @@ public final class ClientConnection {
         return (newRouter, newChannel) -> {
             ClientConnection successor = new ClientConnection(newRouter, newChannel, state);
             successor.transaction.inheritTransaction(transaction);
-
+            successor.pipeline.inheritPlainWrite(pipeline);
             return successor;
         };
     }
@@ -293,6 +297,21 @@ public final class ClientConnection {
         if (isFatal || (calls != null && !isCallAnswered)) {
             endInput();
         }
+    }
+
+    /** Answers a request whose memory other clients needed before it was complete. It begins with {@code leadingArguments}. */
+    public void handleEvictedRequest(List<byte[]> leadingArguments) {
+        if (!isInputEnded && !countRefusedCommand()) {
+            transaction.handleFailedCommand(leadingArguments.isEmpty()
+                    || RouterCommand.findCommand(leadingArguments.getFirst()) == RouterCommand.WATCH);
+            router.countError(EVICTED.status());
+            pipeline.addSkippedCommand(EVICTED, state.isResp3());
+        }
+    }
+
+    /** Drops the queued commands and watched keys, whose memory other clients need. */
+    public void evictTransaction() {
+        transaction.skipTransaction(EVICTED);
     }
 
     /** Sends {@code errorText} and ends the connection. */

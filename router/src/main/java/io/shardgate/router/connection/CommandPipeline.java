@@ -126,9 +126,13 @@ final class CommandPipeline {
         return hasWrite;
     }
 
-    /** Returns whether a plain write was added since the connection was last idle. */
+    /** Returns whether a plain write was ever added. An idle moment does not prove that the client has finished that pipeline. */
     boolean hasPlainWrite() {
         return hasPlainWrite;
+    }
+
+    void inheritPlainWrite(CommandPipeline predecessor) {
+        hasPlainWrite = predecessor.hasPlainWrite;
     }
 
     boolean hasCapacity() {
@@ -142,7 +146,6 @@ final class CommandPipeline {
     void handlePipelineStart() {
         pipelineStartIndex = nextIndex;
         hasWrite = false;
-        hasPlainWrite = false;
         stallGuard.recordPipelineStart();
     }
 
@@ -257,12 +260,6 @@ final class CommandPipeline {
             case TRYAGAIN, SPLIT ->
                 throw new IllegalStateException("the ordered command at index=" + command.index + " got TRYAGAIN");
             case TIMEOUT -> router.getSettings().hasOrderedTimeout() ? null : CallResult.BEHIND_UNRESOLVED_WRITE;
-            case INDETERMINATE -> {
-                stallGuard.abandonConnection();
-                replies.closeQueue();
-                channel.closeChannel();
-                yield null;
-            }
         };
         command.error = error;
         if (successorError != null) {

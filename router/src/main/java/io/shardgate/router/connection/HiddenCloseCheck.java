@@ -10,12 +10,12 @@ import io.shardgate.router.dispatch.StallObserver.Decision;
  *
  * <ul>
  *   <li>The router has read the input to its end, or reads it as fast as it arrives.
- *   <li>The client's kernel has accepted a later reply. A closed socket resets the connection instead.
  *   <li>More input has arrived than the kernels can buffer.
  * </ul>
  *
- * <p>The last needs memory, so it is used only when the oldest command waits and no reply can be sent. If the connection is at its memory
- * limit too, that command fails, and its error is the reply. See journal/close-behind-unread-input.md.
+ * <p>A delivered reply is none, because a client that has closed only its sending side still takes replies. The second kind needs memory or
+ * disk space, so it is sought only when the oldest command waits. Without that space, the command fails. See
+ * journal/close-behind-unread-input.md.
  */
 final class HiddenCloseCheck {
     /** Four times the largest send buffer of Linux's default settings, which also covers the buffers of one proxy. */
@@ -30,8 +30,7 @@ final class HiddenCloseCheck {
         SUSPECTED,
         WRITE_WAITING,
         OLDEST_WRITE_WAITING,
-        READING_AHEAD,
-        AT_MEMORY_LIMIT
+        READING_AHEAD
     }
 
     private final Environment environment;
@@ -39,7 +38,6 @@ final class HiddenCloseCheck {
     private final ClientChannel channel;
     private final Runnable checkListener;
     private State state = State.IDLE;
-    private long startWrittenBytes;
     private long requiredInputOffset;
     private int unpausedCheckCount;
     private boolean isClientClosed;
@@ -75,7 +73,6 @@ final class HiddenCloseCheck {
                 && mayHaveUnreadInput()
                 && environment.getNanoTime() - evidenceExpiryNanos >= 0) {
             state = State.SUSPECTED;
-            startWrittenBytes = channel.getWrittenBytes();
             unpausedCheckCount = 0;
             scheduleCheck();
         }
@@ -85,7 +82,7 @@ final class HiddenCloseCheck {
     Decision checkSend(boolean isOldest) {
         if (state == State.IDLE) {
             return Decision.RUN;
-        } else if (isOldest && state == State.AT_MEMORY_LIMIT && !hasNewReply()) {
+        } else if (isOldest && state == State.READING_AHEAD && channel.isAtInputLimit()) {
             return Decision.REFUSE;
         }
         advanceState(isOldest ? State.OLDEST_WRITE_WAITING : State.WRITE_WAITING);
@@ -115,16 +112,12 @@ final class HiddenCloseCheck {
         unpausedCheckCount = channel.isInputPaused() || hasRouterStalled ? 0 : unpausedCheckCount + 1;
         if (hasRouterStalled) {
             // The evidence so far may predate a close.
-            startWrittenBytes = channel.getWrittenBytes();
             updateRequiredInputOffset();
         } else if (isClientClosed || hasEvidence(hasReceivedInput)) {
             evidenceExpiryNanos = state == State.SUSPECTED ? nowNanos : nowNanos + StallDetector.MIN_STALL_NANOS;
             state = State.IDLE;
-        } else if (channel.isInputPaused() && !hasNewReply() && state.compareTo(State.OLDEST_WRITE_WAITING) >= 0) {
-            advanceState(
-                    state == State.READING_AHEAD && channel.isAtInputLimit()
-                            ? State.AT_MEMORY_LIMIT
-                            : State.READING_AHEAD);
+        } else if (channel.isInputPaused() && state.compareTo(State.OLDEST_WRITE_WAITING) >= 0) {
+            state = State.READING_AHEAD;
             updateRequiredInputOffset();
         }
         if (isActive()) {
@@ -137,14 +130,9 @@ final class HiddenCloseCheck {
         if (state == State.READING_AHEAD && channel.getReceivedBytes() >= requiredInputOffset) {
             return true;
         } else if (channel.isInputPaused()) {
-            return hasNewReply() && channel.isOutputAcknowledged();
+            return false;
         }
         return unpausedCheckCount >= MIN_UNPAUSED_CHECK_COUNT || !(hasReceivedInput || mayHaveUnreadInput());
-    }
-
-    /** A client with unread replies counts too, because its close would reset the connection. */
-    private boolean hasNewReply() {
-        return channel.getWrittenBytes() > startWrittenBytes || channel.getUnsentBytes() > 0;
     }
 
     private void updateRequiredInputOffset() {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code MULTI}, {@code EXEC}, {@code DISCARD}, {@code WATCH} and {@code UNWATCH} for one connection. */
 final class TransactionCommands {
@@ -66,6 +67,10 @@ final class TransactionCommands {
         boolean isQueuing;
 
         boolean isAborted;
+
+        /** The error of {@code EXEC} if an overload has aborted the transaction. */
+        @Nullable
+        CallResult skipError;
     }
 
     TransactionCommands(Router router, CommandPipeline pipeline, DataCommands dataCommands, ClientState client) {
@@ -92,11 +97,18 @@ final class TransactionCommands {
     /** Makes the open {@code MULTI} end in {@code EXECABORT}, or the next one, which would run without its failed {@code WATCH}. */
     void handleFailedCommand(boolean mayBeWatch) {
         if (transaction.isQueuing || mayBeWatch) {
-            boolean isQueuing = transaction.isQueuing;
+            Transaction failed = transaction;
             clearTransaction();
-            transaction.isQueuing = isQueuing;
+            transaction.isQueuing = failed.isQueuing;
+            transaction.skipError = failed.skipError;
             transaction.isAborted = true;
         }
+    }
+
+    /** Drops the transaction. Its {@code EXEC} ends in {@code error}, and so do the writes behind that. */
+    void skipTransaction(CallResult error) {
+        handleFailedCommand(true);
+        transaction.skipError = error;
     }
 
     byte[] beginTransaction() {
@@ -190,7 +202,10 @@ final class TransactionCommands {
             throw new CommandException("ERR EXEC without MULTI");
         }
         clearTransaction();
-        if (queued.isAborted) {
+        if (queued.skipError != null) {
+            pipeline.addSkippedCommand(queued.skipError, isResp3);
+            return;
+        } else if (queued.isAborted) {
             throw new CommandException(ABORT_ERROR);
         }
         if (queued.commands.isEmpty() && queued.watchedKeys.isEmpty()) {

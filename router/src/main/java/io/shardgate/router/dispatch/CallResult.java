@@ -58,9 +58,7 @@ public record CallResult(
         /** An ordered request was not applied, now or later, because its shard is down or its slot has an unresolved write. */
         CLUSTERDOWN,
         /** An ordered request was not applied, now or later, because its client has closed the connection. */
-        DROPPED,
-        /** The request ID of an ordered write with an unknown outcome has expired, so no reply is possible. */
-        INDETERMINATE
+        DROPPED
     }
 
     public static final CallResult DROPPED = new CallResult(

@@ -65,7 +65,7 @@ public final class RequestDispatcher {
     final RequestIdGenerator requestIds;
     final GroupProber prober;
     final DuplicateCalls duplicateCalls;
-    private final ShardOutages outages;
+    final ShardOutages outages;
     private final RequestMonitor monitor;
     private final RequestRecorder recorder;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();

@@ -1,7 +1,5 @@
 package io.shardgate.router.dispatch;
 
-import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
-
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.router.dispatch.CallResult.Status;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +29,6 @@ final class RequestErrors {
             CallResult.createError(Status.BADTOKEN, "the token is ahead of the shard; use NEW");
     static final CallResult REFUSED_ID_TIME = CallResult.createError(
             Status.TIMEOUT, "the shard refused the request ID's time after a send with an unknown outcome");
-
-    static final CallResult INDETERMINATE = new CallResult(Status.INDETERMINATE, REFUSED_ID_TIME.reply(), NO_SEQUENCE);
 
     private RequestErrors() {}
 

@@ -94,6 +94,7 @@ public final class RequestMonitor {
             if (dispatcher.endIfDue(request, nowNanos)) {
                 return;
             }
+            dispatcher.outages.probeIfOverdue(request, nowNanos);
             if (nowNanos - request.startNanos >= RequestDispatcher.TIMEOUT_CHECK_INTERVAL_NANOS) {
                 dispatcher.duplicateCalls.registerOriginal(request);
             }

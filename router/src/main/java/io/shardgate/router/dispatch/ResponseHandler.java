@@ -45,10 +45,7 @@ public final class ResponseHandler {
         if (request.isWrite && RequestIdGenerator.isTimeRefusal(reply.reply())) {
             if (request.isOutcomeUnknown) {
                 // Another send may have been applied, so the client must not conclude that it can replace the ID.
-                dispatcher.completeRequest(
-                        request,
-                        request.isOrdered ? RequestErrors.INDETERMINATE : RequestErrors.REFUSED_ID_TIME,
-                        nowNanos);
+                dispatcher.completeRequest(request, RequestErrors.REFUSED_ID_TIME, nowNanos);
                 return;
             }
             if (request.findNode() == null || reply.callId() != request.lastCallId) {

@@ -19,15 +19,16 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides when ordered requests stop waiting for a shard. That takes both a report of the coordinator and this router's own evidence,
- * because a coordinator that is cut off from a group reports shards that serve.
+ * Decides when ordered requests stop waiting for a shard. That takes this router's own evidence, because a coordinator that is cut off
+ * from a group reports shards that serve. The router suspects a shard after such a report, or once a request has waited as long for it.
  *
  * <p>The evidence is a request timeout without an answer: to the request itself, or to a fresh read with which the router probes each
- * reported shard. After a failed probe the shard is down until a probe succeeds or its route changes, with or without a
+ * suspected shard. After a failed probe the shard is down until a probe succeeds or its route changes, with or without a
  * coordinator.
  */
 final class ShardOutages {
     private static final long REPORT_LIFETIME_NANOS = MILLISECONDS.toNanos(3 * OutageNotice.INTERVAL_MILLIS);
+    private static final long MIN_OUTAGE_NANOS = MILLISECONDS.toNanos(OutageNotice.MIN_OUTAGE_MILLIS);
     private static final DataCommand PROBE =
             CommandTable.parseCommand(new byte[][] {"TYPE".getBytes(US_ASCII), "probe".getBytes(US_ASCII)});
 
@@ -40,6 +41,7 @@ final class ShardOutages {
     private final Set<Integer> reportedShardIds = new HashSet<>();
     private final Set<Integer> probedShardIds = new HashSet<>();
     private final Map<Integer, Epoch> failedEpochsByShardId = new HashMap<>();
+    private final Map<Integer, Long> answerNanosByShardId = new HashMap<>();
     private long reportNanos;
 
     ShardOutages(Environment environment, RouterSettings settings, RoutingTable routes, RequestDispatcher dispatcher) {
@@ -58,6 +60,17 @@ final class ShardOutages {
             if (probedShardIds.add(shardId)) {
                 probeShard(shardId);
             }
+        }
+    }
+
+    /** Probes the shard of an ordered request that has waited for long, so that its wait ends without a coordinator too. */
+    void probeIfOverdue(RoutedRequest request, long nowNanos) {
+        int shardId = request.shardId;
+        if (request.isOrdered
+                && nowNanos - request.startNanos >= MIN_OUTAGE_NANOS
+                && nowNanos - answerNanosByShardId.getOrDefault(shardId, request.startNanos) >= MIN_OUTAGE_NANOS
+                && probedShardIds.add(shardId)) {
+            environment.deferTask(() -> probeShard(shardId));
         }
     }
 
@@ -96,6 +109,7 @@ final class ShardOutages {
                                 RequestDispatcher.TIMEOUT_CHECK_INTERVAL_NANOS, () -> probeShard(shardId));
                     } else {
                         probedShardIds.remove(shardId);
+                        answerNanosByShardId.put(shardId, environment.getNanoTime());
                     }
                 });
     }

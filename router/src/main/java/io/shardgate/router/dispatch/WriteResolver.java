@@ -69,7 +69,9 @@ final class WriteResolver {
 
     private boolean isResolved(CallResult result) {
         return switch (result.status()) {
-            case EXECUTED, DUPLICATE -> !isCancelling || InternalCommands.isCancellationFinal(result.reply());
+            case EXECUTED, DUPLICATE ->
+                InternalCommands.isCancellationFinal(result.reply())
+                        || !(isCancelling || RequestIdGenerator.isTimeRefusal(result.reply()));
             // The shard refuses a delayed send for the same token.
             case BADTOKEN -> true;
             default -> false;

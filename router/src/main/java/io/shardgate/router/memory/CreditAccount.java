@@ -23,7 +23,7 @@ public final class CreditAccount {
         /** Reports that a failed {@link Priority#REQUIRED} reservation can be repeated. */
         default void handleGrant() {}
 
-        /** Must lead to {@link #closeAccount}. */
+        /** Must lead to {@link #closeAccount} or {@link #endEviction}. */
         default void handleEviction() {}
     }
 
@@ -108,6 +108,15 @@ public final class CreditAccount {
         if (isInactive != isNowInactive && !isClosed) {
             isInactive = isNowInactive;
             pool.setInactive(this, isNowInactive);
+        }
+    }
+
+    /** Reports that the connection has freed what it could without closing. The pool may then evict another account. */
+    public void endEviction() {
+        if (!isClosed) {
+            setInactive(false);
+            settleCredit();
+            pool.endEviction(this);
         }
     }
 

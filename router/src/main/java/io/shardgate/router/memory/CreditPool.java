@@ -70,7 +70,7 @@ public final class CreditPool {
     private long overdraftBytes;
     private @Nullable CreditAccount overdraftHolder;
 
-    /** An account that was told to close, and has not closed yet. Its credit may be all that the others need. */
+    /** An account that was told to free its memory, and has not finished. Its credit may be all that the others need. */
     private @Nullable CreditAccount evictedAccount;
 
     public CreditPool(long maxBytes) {
@@ -93,11 +93,6 @@ public final class CreditPool {
 
     public synchronized int getWaiterCount() {
         return waiters.oldestFirst.size();
-    }
-
-    /** Returns whether bytes that could not be reserved first have exceeded the pool. */
-    public synchronized boolean isExceeded() {
-        return grantedBytes - overdraftBytes > maxBytes;
     }
 
     /**
@@ -184,6 +179,13 @@ public final class CreditPool {
             serveWaiters();
         } else {
             inactiveHolders.removeAccount(account);
+        }
+    }
+
+    synchronized void endEviction(CreditAccount account) {
+        if (account.equals(evictedAccount)) {
+            evictedAccount = null;
+            serveWaiters();
         }
     }
 

@@ -76,6 +76,11 @@ final class ClientActivity {
         account.setInactive(inactiveCheckCount >= MAX_CHECK_COUNT && (isBlocked || isAwaitingInput()));
     }
 
+    /** Keeps the connection from being evicted again at once. */
+    void restartInactivity() {
+        inactiveCheckCount = 0;
+    }
+
     void stopWatching() {
         timer.cancelTask();
     }

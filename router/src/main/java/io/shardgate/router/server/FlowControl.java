@@ -32,6 +32,9 @@ final class FlowControl {
     /** The input up to this offset has credit. It is reserved at once, because a part of it would prove nothing. */
     private long reservedInputOffset;
 
+    /** Whether no file could take the queued input, which prevents that reservation. */
+    private boolean hasSpillFailed;
+
     FlowControl(
             Environment environment,
             CreditAccount account,
@@ -64,7 +67,7 @@ final class FlowControl {
 
     /** Returns whether the required input has no credit, and may not wait for it. */
     boolean isAtInputLimit() {
-        return getReservedBytes() == 0 && input.getQueuedBytes() >= MAX_OVERDRAFT_INPUT_BYTES;
+        return hasSpillFailed && getReservedBytes() == 0 && input.getQueuedBytes() >= MAX_OVERDRAFT_INPUT_BYTES;
     }
 
     /** Returns the size of the next read. */
@@ -96,11 +99,27 @@ final class FlowControl {
         }
     }
 
+    /** Refuses the rest of a blocked pipeline if its queued input is most of its memory. Returns whether it did. */
+    boolean refuseQueuedInput() {
+        boolean isRefused = activity.isBlocked()
+                && input.getQueuedBytes() > Math.max(2 * MAX_INPUT_BYTES, output.getSpillableBytes())
+                && !connection.isRefusingCommands()
+                && !connection.isMultiplexed();
+        if (isRefused) {
+            connection.refuseFurtherCommands(
+                    "TOOLARGE the pipelines of all clients exceed the router's memory; read the replies while sending");
+        }
+        return isRefused;
+    }
+
     private void reserveRequiredInput() {
         long requiredOffset = connection.getRequiredInputOffset();
         long missingBytes = requiredOffset - Math.max(reservedInputOffset, input.getReceivedBytes());
         if (missingBytes <= 0 || ensureInputCredit(missingBytes)) {
             reservedInputOffset = requiredOffset;
+            hasSpillFailed = false;
+        } else if (input.getQueuedBytes() >= MAX_OVERDRAFT_INPUT_BYTES && !hasSpillFailed) {
+            input.spillInput(isSpilled -> hasSpillFailed = !isSpilled);
         }
     }
 

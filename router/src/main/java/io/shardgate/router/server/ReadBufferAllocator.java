@@ -5,12 +5,25 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.util.UncheckedBooleanSupplier;
+import io.shardgate.transport.IoBackend;
 
 /** Lets the {@link FlowControl} of one channel size each read, and tells it the result. */
 @SuppressWarnings("deprecation")
 final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
     /** Netty's value for sockets, which it sets only on a channel's initial allocator. */
     private static final int MAX_READS_PER_EVENT = 16;
+
+    /**
+     * Ends a read of a paused channel whose client has closed the connection. Netty's epoll channel would otherwise read all remaining input
+     * without credit. After an exception that is no {@code IOException}, that input stays in the socket until reading resumes.
+     */
+    static final class PausedInputException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private PausedInputException() {
+            super(null, null, false, false);
+        }
+    }
 
     private final Channel channel;
 
@@ -39,6 +52,10 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
+            if (!channel.config().isAutoRead() && IoBackend.hasPeerClosed(channel)) {
+                IoBackend.keepRegistered(channel);
+                throw new PausedInputException();
+            }
             return allocator.ioBuffer(getFlowControl().reserveReadBuffer(guess()));
         }
 

@@ -6,12 +6,14 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.shardgate.router.memory.CreditAccount;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the replies of one event loop iteration, so that a connection needs one system call for all of them. A large
  * reply waits in a backlog and is copied a part at a time, as the socket accepts it, so it does not occupy the event loop.
- * The delivery of its chunks shows that a slow client is still reading.
+ * The delivery of its chunks shows that a slow client is still reading. The beginning of the backlog may be in {@link SpillFiles}.
  */
 final class ReplyBuffer {
     private static final int INITIAL_CHUNK_BYTES = 2 << 10;
@@ -26,10 +28,13 @@ final class ReplyBuffer {
     /** The length of the ranges in the backlog, including the part of the first one that has been copied. */
     private long backlogBytes;
 
+    /** The part of {@link #backlogBytes} that is in {@link #spills}. */
+    private long spilledBytes;
+
+    private final List<SpillFiles.Spill> spills = new ArrayList<>(0);
     private int backlogOffset;
     private @Nullable ByteBuf chunk;
     private boolean isFlushNeeded;
-    private long appendedBytes;
     private long writtenBytes;
     /** Predicts the next chunk's size, which saves growing it. */
     private int lastChunkBytes;
@@ -43,12 +48,13 @@ final class ReplyBuffer {
     }
 
     void appendRange(byte[] bytes, int start, int end) {
-        appendedBytes += end - start;
-        if (backlogBytes > 0 || end - start > MAX_COPIED_BYTES) {
+        if (start == end) {
+            return;
+        } else if (backlogBytes > 0 || end - start > MAX_COPIED_BYTES || !channel.isWritable()) {
             backlog.add(ByteBuffer.wrap(bytes, start, end - start));
             backlogBytes += end - start;
         } else {
-            copyBytes(bytes, start, end);
+            copyBytes(ByteBuffer.wrap(bytes), start, end);
         }
     }
 
@@ -85,22 +91,44 @@ final class ReplyBuffer {
         return backlogBytes - backlogOffset < MAX_BACKLOG_BYTES && channel.isWritable();
     }
 
-    /** Returns the memory of the flushed replies that the socket has not accepted completely. */
+    /** Returns the size of the flushed replies that the socket has not accepted completely. */
     long getBufferedBytes() {
         return backlogBytes + getChannelBytes();
     }
 
     /** Returns the memory of all replies, including those that have not been flushed. */
     long getUsedBytes() {
-        return getBufferedBytes() + (chunk == null ? 0 : chunk.readableBytes());
+        return getBufferedBytes() - spilledBytes + (chunk == null ? 0 : chunk.readableBytes());
     }
 
-    long getAppendedBytes() {
-        return appendedBytes;
+    long getSpillableBytes() {
+        return backlogBytes - spilledBytes;
     }
 
-    boolean isFlushNeeded() {
-        return isFlushNeeded;
+    /** Returns the ranges of the backlog that are in memory. No later call modifies them. */
+    List<ByteBuffer> listSpillableRanges() {
+        return backlog.stream().filter(ByteBuffer::hasArray).toList();
+    }
+
+    /** Takes ownership of {@code spill}, which has {@code ranges}, and uses it for those that are still in the backlog. */
+    @SuppressWarnings("ReferenceEquality")
+    void replaceRanges(List<ByteBuffer> ranges, SpillFiles.Spill spill) {
+        int rangeIndex = 0;
+        int offset = 0;
+        for (int remainingCount = backlog.size(); remainingCount > 0; remainingCount--) {
+            ByteBuffer range = backlog.remove();
+            while (range.hasArray() && rangeIndex < ranges.size()) {
+                ByteBuffer spilledRange = ranges.get(rangeIndex++);
+                if (spilledRange == range) {
+                    range = spill.getRange(offset, range.remaining());
+                    spilledBytes += range.remaining();
+                }
+                offset += spilledRange.remaining();
+            }
+            backlog.add(range);
+        }
+        spills.add(spill);
+        deleteUnusedSpills();
     }
 
     /** Returns a value that increases when the socket accepts a chunk, and never otherwise. */
@@ -112,9 +140,18 @@ final class ReplyBuffer {
         isFlushNeeded = false;
         backlog.clear();
         backlogBytes = 0;
+        spilledBytes = 0;
+        deleteUnusedSpills();
         if (chunk != null) {
             chunk.release();
             chunk = null;
+        }
+    }
+
+    private void deleteUnusedSpills() {
+        if (spilledBytes == 0) {
+            spills.forEach(SpillFiles.Spill::deleteFile);
+            spills.clear();
         }
     }
 
@@ -127,18 +164,20 @@ final class ReplyBuffer {
         for (int remainingBytes = MAX_COPIED_BYTES; remainingBytes > 0 && backlogBytes > 0; ) {
             ByteBuffer range = backlog.element();
             int length = Math.min(remainingBytes, range.remaining() - backlogOffset);
-            int start = range.arrayOffset() + range.position() + backlogOffset;
-            copyBytes(range.array(), start, start + length);
+            int start = range.position() + backlogOffset;
+            copyBytes(range, start, start + length);
             remainingBytes -= length;
             backlogOffset += length;
             if (backlogOffset == range.remaining()) {
                 backlogBytes -= backlog.remove().remaining();
+                spilledBytes -= range.hasArray() ? 0 : range.remaining();
                 backlogOffset = 0;
+                deleteUnusedSpills();
             }
         }
     }
 
-    private void copyBytes(byte[] bytes, int start, int end) {
+    private void copyBytes(ByteBuffer source, int start, int end) {
         isFlushNeeded = true;
         for (int offset = start; offset < end; ) {
             int remainingLength = end - offset;
@@ -148,7 +187,11 @@ final class ReplyBuffer {
                 chunk = channel.alloc().ioBuffer(capacity, MAX_CHUNK_BYTES);
             }
             int length = Math.min(remainingLength, chunk.maxWritableBytes());
-            chunk.writeBytes(bytes, offset, length);
+            if (source.hasArray()) {
+                chunk.writeBytes(source.array(), source.arrayOffset() + offset, length);
+            } else {
+                chunk.writeBytes(source.slice(offset, length));
+            }
             offset += length;
             if (chunk.maxWritableBytes() == 0) {
                 writeChunk();

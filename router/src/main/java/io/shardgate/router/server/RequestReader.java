@@ -10,9 +10,9 @@ import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.router.connection.OutputWait;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.Priority;
-import java.util.ArrayDeque;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Queues the input of one connection, and passes its commands on as far as the connection has credit for them. */
@@ -47,12 +47,20 @@ final class RequestReader {
     private final OutputWait outputWait;
     private final Runnable progressListener;
     private final RespRequestParser parser = new RespRequestParser();
-    private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
-    private long queuedBytes;
+    private final SpillFiles spillFiles;
+    private final InputQueue buffers = new InputQueue();
     private long receivedBytes;
     private long parsedBytes;
     private long commandCount;
     private long iterationBytes;
+
+    /** The input since the connection was last authenticated. */
+    private long unauthenticatedStartOffset;
+
+    private int unauthenticatedCommandCount;
+
+    /** A request that {@link #evictIncompleteInput} has dropped. Its error waits for its end, so that it covers the commands behind it. */
+    private @Nullable RespRequestException evictedRequest;
 
     /** When the next command first lacked credit. */
     private OptionalLong creditWaitStartNanos = OptionalLong.empty();
@@ -68,7 +76,9 @@ final class RequestReader {
             CreditAccount account,
             ClientConnection connection,
             ReplyBuffer output,
+            SpillFiles spillFiles,
             Runnable progressListener) {
+        this.spillFiles = spillFiles;
         this.environment = environment;
         this.account = account;
         this.connection = connection;
@@ -79,7 +89,7 @@ final class RequestReader {
 
     /** Returns the memory of the input that the parser has not seen. */
     long getQueuedBytes() {
-        return queuedBytes;
+        return buffers.getMemoryBytes();
     }
 
     /** Returns the number of commands that were parsed since the previous call. */
@@ -102,13 +112,13 @@ final class RequestReader {
         long incompleteBytes = getIncompleteBytes();
         return workerRequestBytes
                 + Math.max(
-                        queuedBytes + incompleteBytes,
+                        getQueuedBytes() + incompleteBytes,
                         incompleteBytes < MIN_RESERVING_REQUEST_BYTES ? 0 : reservedBytes);
     }
 
     /** Returns how much more input the credit of the incomplete request covers. */
     long getSpareBytes() {
-        return getBufferedBytes() - workerRequestBytes - queuedBytes - getIncompleteBytes();
+        return getBufferedBytes() - workerRequestBytes - getQueuedBytes() - getIncompleteBytes();
     }
 
     /** Returns whether further commands may follow without further input. */
@@ -120,25 +130,25 @@ final class RequestReader {
         return hasQueuedInput() || parser.isInsideRequest();
     }
 
-    /** Takes ownership of {@code input}. It first fills the previous buffer, so that a long queue wastes no memory. */
+    /** Takes ownership of {@code input}. */
     void appendInput(ByteBuf input) {
         connection.handleInputArrival();
         receivedBytes += input.readableBytes();
-        ByteBuf last = buffers.peekLast();
-        if (last != null && last.isWritable()) {
-            last.writeBytes(input, Math.min(last.writableBytes(), input.readableBytes()));
-            input.discardReadBytes();
-        }
-        if (input.isReadable()) {
-            buffers.add(input);
-            queuedBytes += input.capacity();
-        } else {
-            input.release();
+        buffers.appendBuffer(input);
+    }
+
+    /** Starts to move the queued input to a file, unless that is in progress. {@code callback} gets whether it has succeeded. */
+    void spillInput(Consumer<Boolean> callback) {
+        if (!buffers.isSpilling()) {
+            buffers.spillBuffers(environment, spillFiles, isSpilled -> {
+                callback.accept(isSpilled);
+                progressListener.run();
+            });
         }
     }
 
     boolean canParseInput() {
-        if (buffers.isEmpty() || workerRequestBytes > 0 || !connection.isAcceptingCommands()) {
+        if (buffers.isEmpty() || buffers.isSpilling() || workerRequestBytes > 0 || !connection.isAcceptingCommands()) {
             return false;
         }
         boolean hasCredit = reserveCredit();
@@ -152,11 +162,20 @@ final class RequestReader {
         while (iterationBytes < MAX_PARSED_BYTES_PER_ITERATION && canParseInput()) {
             outputWait.setWaiting(false);
             try {
-                byte[][] arguments = parseRequest(buffers.element());
+                byte[][] arguments = parseRequest(buffers.getFirstBuffer());
                 commandCount += arguments == null ? 0 : 1;
                 if (arguments != null && creditWaitStartNanos.isPresent()) {
                     connection.handleInputWait(creditWaitStartNanos.getAsLong());
                     creditWaitStartNanos = OptionalLong.empty();
+                }
+                if (connection.isAuthenticated()) {
+                    unauthenticatedStartOffset = parsedBytes;
+                    unauthenticatedCommandCount = 0;
+                } else if (arguments != null) {
+                    unauthenticatedCommandCount++;
+                }
+                if (arguments != null || !parser.isInsideRequest()) {
+                    reportEvictedRequest();
                 }
                 if (!connection.isAuthenticated() && exceedsUnauthenticatedLimits()) {
                     connection.refuseClient(
@@ -172,6 +191,7 @@ final class RequestReader {
                     }
                 }
             } catch (RespRequestException error) {
+                reportEvictedRequest();
                 connection.handleRefusedFrame(error);
             }
         }
@@ -184,9 +204,25 @@ final class RequestReader {
     }
 
     void releaseInput() {
-        buffers.forEach(ByteBuf::release);
-        buffers.clear();
-        queuedBytes = 0;
+        buffers.releaseBuffers();
+    }
+
+    /** Drops the incomplete request and the open transaction, unless they are small. Their commands fail. */
+    void evictIncompleteInput() {
+        if (parser.getBufferedBytes() >= MIN_RESERVING_REQUEST_BYTES && workerRequestBytes == 0) {
+            reportEvictedRequest();
+            evictedRequest = parser.discardRequest("");
+        }
+        if (connection.getTransactionBytes() >= MIN_RESERVING_REQUEST_BYTES) {
+            connection.evictTransaction();
+        }
+    }
+
+    private void reportEvictedRequest() {
+        if (evictedRequest != null) {
+            connection.handleEvictedRequest(evictedRequest.getLeadingArguments());
+            evictedRequest = null;
+        }
     }
 
     private long getIncompleteBytes() {
@@ -194,8 +230,8 @@ final class RequestReader {
     }
 
     private boolean exceedsUnauthenticatedLimits() {
-        return commandCount > MAX_UNAUTHENTICATED_COMMAND_COUNT
-                || parsedBytes > MAX_UNAUTHENTICATED_INPUT_BYTES
+        return unauthenticatedCommandCount > MAX_UNAUTHENTICATED_COMMAND_COUNT
+                || parsedBytes - unauthenticatedStartOffset > MAX_UNAUTHENTICATED_INPUT_BYTES
                 || (parser.getBufferedBytes() > MIN_RESERVING_REQUEST_BYTES
                         && !account.ensureCredit(0, Priority.READ_AHEAD));
     }
@@ -213,8 +249,8 @@ final class RequestReader {
                                     COMMAND_OVERHEAD_BYTES, output.isWritable() ? Priority.CALL_INPUT : Priority.CALL)
                     : ensureOrderedCredit(COMMAND_OVERHEAD_BYTES);
         }
-        long neededBytes =
-                incompleteBytes + parser.estimateGrowthBytes(buffers.element().readableBytes());
+        long neededBytes = incompleteBytes
+                + parser.estimateGrowthBytes(buffers.getFirstBuffer().readableBytes());
         if (neededBytes <= reservedBytes) {
             return true;
         }
@@ -250,8 +286,7 @@ final class RequestReader {
             iterationBytes += consumedBytes;
             parsedBytes += consumedBytes;
             if (!input.isReadable()) {
-                queuedBytes -= input.capacity();
-                buffers.remove().release();
+                buffers.removeFirstBuffer();
             }
         }
     }

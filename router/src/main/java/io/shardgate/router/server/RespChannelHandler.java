@@ -17,10 +17,10 @@ import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.memory.CreditAccount;
-import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -36,6 +36,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private static final Logger LOGGER = LoggerFactory.getLogger(RespChannelHandler.class);
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CLOSE_EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long SOCKET_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     /** Exceeds a failover. */
     private static final long DRAIN_PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -103,7 +104,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         output = new ReplyBuffer(channel);
         account = new CreditAccount(server.getPool(), this);
         connection = connectionFactory.apply(loop.router(), this);
-        input = new RequestReader(environment, account, connection, output, this::deferService);
+        input = new RequestReader(environment, account, connection, output, server.getSpillFiles(), this::deferService);
         replyDelay = new ReplyDelay(environment, connection, input, output, this::deferService);
         activity = new ClientActivity(
                 channel, account, connection, input, output, new ConnectionTimer(environment, this::deferService));
@@ -120,10 +121,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         }
         if (!registry.addClient(this)) {
             connection.refuseClient("ERR max number of clients reached");
-        } else if (!connection.isAuthenticated()) {
-            isAwaitingPassword = true;
-            registry.addUnauthenticatedClient(this);
-            authenticationTimer.scheduleTask(AUTHENTICATION_TIMEOUT_NANOS, this::closeUnlessAuthenticated);
+        } else {
+            updateAuthenticationTimer();
         }
     }
 
@@ -192,6 +191,13 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof ReadBufferAllocator.PausedInputException) {
+            connection.handleClientShutdown();
+            // TLS has just requested another read, which only a change of this option cancels.
+            channel.config().setAutoRead(true).setAutoRead(false);
+            deferService();
+            return;
+        }
         LOGGER.debug("The connection of client {} failed", channel.remoteAddress(), cause);
         if (cause instanceof IOException) {
             closeOutput();
@@ -238,7 +244,32 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public void handleEviction() {
-        abortClient("it neither reads nor sends, and other clients need memory");
+        if (flowControl.refuseQueuedInput()) {
+            input.endIteration();
+            parseInput();
+            endEviction();
+        } else if (!connection.mayRepeatWrite() || connection.isMultiplexed()) {
+            abortClient("it neither reads nor sends, and other clients need memory");
+        } else if (output.getSpillableBytes() > 0) {
+            spillOutput();
+        } else {
+            input.evictIncompleteInput();
+            endEviction();
+        }
+    }
+
+    private void spillOutput() {
+        List<ByteBuffer> ranges = output.listSpillableRanges();
+        server.getSpillFiles().spillRanges(environment, ranges, spill -> {
+            spill.ifPresent(file -> output.replaceRanges(ranges, file));
+            endEviction();
+        });
+    }
+
+    private void endEviction() {
+        activity.restartInactivity();
+        account.endEviction();
+        deferService();
     }
 
     @Override
@@ -293,16 +324,6 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     @Override
     public long getUnsentBytes() {
         return output.getBufferedBytes();
-    }
-
-    @Override
-    public long getWrittenBytes() {
-        return output.getAppendedBytes();
-    }
-
-    @Override
-    public boolean isOutputAcknowledged() {
-        return !output.isFlushNeeded() && IoBackend.isOutputAcknowledged(channel);
     }
 
     @Override
@@ -383,9 +404,24 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         environment.execute(() -> {
             if (phase.isBefore(Phase.INPUT_ENDED)) {
                 advancePhase(Phase.DRAINING);
-                closeTimer.scheduleTask(idleTimeoutNanos, () -> advancePhase(Phase.INPUT_ENDED));
+                closeTimer.scheduleTask(idleTimeoutNanos, () -> endInputOnceRead(estimateArrivedBytes()));
             }
             environment.scheduleTask(idleTimeoutNanos, this::abortWithoutProgress);
+        });
+    }
+
+    /** Ends the input once the router has emptied the socket, or has read up to {@code endOffset}. */
+    private void endInputOnceRead(long endOffset) {
+        long startReceivedBytes = getReceivedBytes();
+        boolean wasPaused = isInputPaused();
+        closeTimer.scheduleTask(SOCKET_CHECK_INTERVAL_NANOS, () -> {
+            boolean isSocketEmpty =
+                    getReceivedBytes() > startReceivedBytes ? !hasUnreadInput() : !wasPaused && !isInputPaused();
+            if (isSocketEmpty || getReceivedBytes() >= endOffset) {
+                advancePhase(Phase.INPUT_ENDED);
+            } else if (phase.isBefore(Phase.INPUT_ENDED)) {
+                endInputOnceRead(endOffset);
+            }
         });
     }
 
@@ -437,13 +473,6 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     private void handleInput() {
-        if (isInputPaused()
-                && !connection.isRefusingCommands()
-                && server.getPool().isExceeded()) {
-            // The client has closed the connection, so epoll delivers all of its input.
-            abortClient("its remaining input exceeds the router's memory");
-            return;
-        }
         if (connection.isRefusingCommands()) {
             input.endIteration();
         }
@@ -456,10 +485,22 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     private void parseInput() {
         input.parseInput();
+        updateAuthenticationTimer();
+    }
+
+    /** After {@code RESET}, the timer starts once the earlier commands have their replies. */
+    private void updateAuthenticationTimer() {
         if (isAwaitingPassword && connection.isAuthenticated()) {
             isAwaitingPassword = false;
             authenticationTimer.cancelTask();
             registry.removeUnauthenticatedClient(this);
+        } else if (!isAwaitingPassword
+                && !connection.isAuthenticated()
+                && !connection.hasPendingCommands()
+                && phase == Phase.OPEN) {
+            isAwaitingPassword = true;
+            registry.addUnauthenticatedClient(this);
+            authenticationTimer.scheduleTask(AUTHENTICATION_TIMEOUT_NANOS, this::closeUnlessAuthenticated);
         }
     }
 
@@ -487,7 +528,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         if (connection.isRefusingCommands()) {
             advancePhase(Phase.DRAINING);
         }
-        if (phase == Phase.DRAINING && connection.isIdle() && !connection.hasOpenTransaction()) {
+        if (phase == Phase.DRAINING
+                && connection.isIdle()
+                && !connection.hasOpenTransaction()
+                && !hasUnreadInput()
+                && !isInputPaused()) {
             advancePhase(Phase.INPUT_ENDED);
         } else if (!phase.isBefore(Phase.FLUSHING)) {
             input.releaseInput();

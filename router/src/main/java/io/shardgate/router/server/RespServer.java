@@ -29,11 +29,14 @@ public final class RespServer implements AutoCloseable {
 
     private static final long SCALING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final long MAX_SPILLED_BYTES = 4L << 30;
+
     private final List<RouterLoop> loops;
     private final LoopScaler scaler;
     private final RespServerSettings settings;
     private final ClientRegistry registry;
     private final CreditPool pool;
+    private final SpillFiles spillFiles;
     private final Channel serverChannel;
     private final HostPort address;
 
@@ -44,6 +47,7 @@ public final class RespServer implements AutoCloseable {
         scaler = new LoopScaler(loops.size());
         registry = new ClientRegistry(settings);
         pool = new CreditPool(settings.maxBufferedBytes(), settings.targetBufferedBytes());
+        spillFiles = new SpillFiles(MAX_SPILLED_BYTES);
         loops.forEach(loop -> loop.environment().setReplyMemory(new ArrivingReplies(loop)));
         NettyEnvironment firstEnvironment = loops.getFirst().environment();
         Metrics metrics = firstEnvironment.getMetrics();
@@ -103,6 +107,10 @@ public final class RespServer implements AutoCloseable {
 
     CreditPool getPool() {
         return pool;
+    }
+
+    SpillFiles getSpillFiles() {
+        return spillFiles;
     }
 
     long getUsedBytes() {

@@ -93,7 +93,7 @@ final class WriteTransaction {
         if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
             attempts.resolver.applyDecision(attemptId, decision, () -> {});
             reply = Arrays.copyOfRange(reply, COMMIT_PREFIX.length, reply.length);
-        } else if (result.status() != Status.TIMEOUT && result.status() != Status.INDETERMINATE) {
+        } else if (result.status() != Status.TIMEOUT) {
             // After an unknown outcome, the participants report their intents instead.
             decision.participants()
                     .forEach(participant -> attempts.resolver.dropIntent(participant.key(), attemptId, _ -> {}));

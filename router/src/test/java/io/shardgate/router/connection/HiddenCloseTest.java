@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -48,25 +47,26 @@ class HiddenCloseTest {
         assertThat(client.connection.getRequiredInputOffset()).isZero();
     }
 
+    /** A client that has closed only its sending side still takes replies. */
     @ParameterizedTest
     @ValueSource(strings = {"", "SESSION NEW REQID save-1 "})
-    void sendsTheNextWriteOnceTheStalledReplyIsAcknowledged(String prefix) {
+    void deliveredReplyIsNoEvidence(String prefix) {
         client.sendCommands("SET b 1", prefix + "SET b 2");
         var stalledRequest = fixture.takeOnlyRequest();
         client.isInputPaused = true;
         fixture.environment.advanceMillis(2_000);
         fixture.takeRequests();
         fixture.sendReply(stalledRequest, "+OK\r\n", 1);
+        assertThat(client.takeOutput()).isEqualTo("+OK\r\n");
         assertNoRequestForMillis(2_000);
 
-        client.isOutputAcknowledged = true;
+        client.receivedCount = client.connection.getRequiredInputOffset();
 
         assertNextRequest("SET b 2");
     }
 
     @Test
     void replyFromBeforeTheStallIsNoEvidence() {
-        client.isOutputAcknowledged = true;
         client.sendCommands("PING", "SET b old");
         var stalledRequest = fixture.takeOnlyRequest();
         client.isInputPaused = true;
@@ -78,16 +78,21 @@ class HiddenCloseTest {
     }
 
     @Test
-    void failsOnlyTheOldestSlotAtTheMemoryLimitAndKeepsTheConnection() {
-        client.isOutputAcknowledged = true;
+    void failsTheOldestWritesAtTheMemoryLimitAndKeepsTheConnection() {
         sendAfterInputWait("SET {b}:save 1", "SET a 1", "DEL {b}:lock");
 
         client.isAtInputLimit = true;
         fixture.environment.advanceMillis(60);
 
-        assertNextRequest("SET a 1");
-        assertThat(client.takeOutput()).isEqualTo("-CLUSTERDOWN\r\n");
+        assertNoRequestForMillis(100);
+        assertThat(client.takeOutput()).isEqualTo("-CLUSTERDOWN\r\n".repeat(3));
         assertThat(client.isClosed).isFalse();
+
+        client.isAtInputLimit = false;
+        client.sendCommands("SET c 1");
+        client.receivedCount = client.connection.getRequiredInputOffset();
+
+        assertNextRequest("SET c 1");
     }
 
     private void sendAfterInputWait(String... commands) {
@@ -106,7 +111,8 @@ class HiddenCloseTest {
     }
 
     private void assertNextRequest(String expectedCommand) {
-        fixture.environment.advanceMillis(90);
-        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(expectedCommand);
+        assertThat(fixture.answerProbesForMillis(90))
+                .map(RouterFixture::formatCommand)
+                .containsExactly(expectedCommand);
     }
 }

@@ -44,8 +44,9 @@ class PipelineFailureTest {
             fixture.sendRefusal(save, reason);
             assertThat(round == 100 ? client.sendCommands(UNLOCK) : client.takeOutput())
                     .isEmpty();
-            fixture.environment.advanceMillis(100);
-            save = fixture.takeOnlyRequest();
+            var resends = fixture.answerProbesForMillis(100);
+            assertThat(resends).hasSize(1);
+            save = resends.getFirst();
             assertThat(save.message().requestId()).isEqualTo(requestId);
         }
         fixture.sendReply(save, OK, 1);
@@ -56,10 +57,17 @@ class PipelineFailureTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"GET b", SAVE, "SESSION NEW REQID order-1 SET b 1", "SESSION NEW GET b"})
-    void waitsForASilentGroup(String command) {
+    void waitsForAShardThatAnswersOnlyItsProbes(String command) {
         client.sendCommands(command);
         var request = fixture.takeOnlyRequest();
-        fixture.environment.advanceMillis(60_000);
+        for (int round = 0; round < 600; round++) {
+            fixture.deliverMessage(
+                    "a0",
+                    new RouteReply(
+                            RouterFixture.CLUSTER_ID,
+                            RouterFixture.INITIAL_MAP.groups().getFirst()));
+            fixture.answerProbesForMillis(100);
+        }
         assertThat(client.takeOutput()).isEmpty();
 
         fixture.sendReply(request, OK, 1);
@@ -151,16 +159,21 @@ class PipelineFailureTest {
     }
 
     @Test
-    void closesWithoutAnErrorIfTheIdOfAnUnansweredWriteHasExpired() {
+    void keepsTheConnectionIfTheIdOfAnUnansweredWriteHasExpired() {
         client.sendCommands(SAVE, UNLOCK);
         fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.OUTCOME_UNKNOWN);
         fixture.environment.advanceMillis(5);
         fixture.sendReply(fixture.takeOnlyRequest(), "-REQIDEXPIRED the request ID is too old\r\n", 1);
-        fixture.environment.advanceMillis(100);
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN\r\n");
+        assertThat(client.isClosed).isFalse();
 
-        assertThat(client.takeOutput()).isEmpty();
-        assertThat(client.isClosed).isTrue();
-        assertThat(fixture.takeRequests()).isEmpty();
+        var cancellation = fixture.takeOnlyRequest();
+        assertThat(formatCommand(cancellation)).startsWith("TXN 3 REQUIREVERSION");
+        assertThat(client.sendCommands(SAVE)).isEqualTo("-CLUSTERDOWN\r\n");
+        fixture.sendReply(cancellation, "-REQIDEXPIRED the request ID is too old\r\n", 1);
+        client.sendCommands(SAVE);
+
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(SAVE);
     }
 
     @Test

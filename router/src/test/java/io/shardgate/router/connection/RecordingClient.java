@@ -18,12 +18,10 @@ final class RecordingClient implements ClientChannel {
     boolean isInputPaused;
     boolean hasIncompleteRequest;
     boolean hasUnsentOutput;
-    boolean isOutputAcknowledged;
     boolean isAtInputLimit;
     int progressCount;
     long receivedCount;
     long receiveBufferBytes;
-    private long writtenBytes;
     final ManualOwner owner;
     long inputAgeNanos;
 
@@ -97,16 +95,6 @@ final class RecordingClient implements ClientChannel {
     }
 
     @Override
-    public long getWrittenBytes() {
-        return writtenBytes;
-    }
-
-    @Override
-    public boolean isOutputAcknowledged() {
-        return isOutputAcknowledged;
-    }
-
-    @Override
     public boolean isAtInputLimit() {
         return isAtInputLimit;
     }
@@ -124,7 +112,6 @@ final class RecordingClient implements ClientChannel {
 
     @Override
     public void writeBytes(byte[] bytes) {
-        writtenBytes += bytes.length;
         output.append(new String(bytes, ISO_8859_1));
     }
 

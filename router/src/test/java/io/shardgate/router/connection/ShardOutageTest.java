@@ -36,6 +36,17 @@ class ShardOutageTest {
     }
 
     @Test
+    void endsTheWaitForASilentShardWithoutACoordinator() {
+        client.sendCommands(SAVE, UNLOCK);
+        fixture.environment.advanceMillis(16_000);
+        assertThat(client.takeOutput()).isEmpty();
+
+        fixture.environment.advanceMillis(1_000);
+
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN\r\n");
+    }
+
+    @Test
     void servesAReportedShardThatAnswersItsProbe() {
         fixture.reportOutageForMillis(1);
         fixture.sendReply(fixture.takeOnlyRequest(), "+none\r\n", 1);
@@ -254,7 +265,7 @@ class ShardOutageTest {
     void doesNotUnlockBehindASaveWhoseRequestIdExpiredWhileItWaited() {
         client.sendCommands("SESSION NEW REQID save-1 " + SAVE, UNLOCK);
         var save = fixture.takeOnlyRequest();
-        fixture.environment.advanceMillis(45_000);
+        fixture.answerProbesForMillis(45_000);
         fixture.sendReply(save, "-REQIDEXPIRED the request ID is too old\r\n", 1);
 
         assertThat(client.takeOutput()).matches("-REQIDEXPIRED .*\r\n-CLUSTERDOWN\r\n");

@@ -6,19 +6,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.connection.ClientConnection;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
+import io.shardgate.router.memory.ManualOwner;
+import io.shardgate.router.memory.Priority;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.Listeners;
 import io.shardgate.transport.NettyEnvironment;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a connection holds, and when it gives that up. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ConnectionLifetimeTest {
     private final RespServerSettings settings = new RespServerSettings(10, 64 << 20, Duration.ofMinutes(10));
+    private final RespServerSettings smallSettings = new RespServerSettings(10, 16 << 20, Duration.ofMinutes(10));
 
     @Test
     void releasesAConnectionThatClosesWhileItIsDeregistered() throws Exception {
@@ -63,15 +77,13 @@ class ConnectionLifetimeTest {
         }
     }
 
-    /** The plain write exempts the first connection from the write timeout. */
     @Test
     void disconnectsWithoutAnErrorAClientWhoseUnreadReplyAnotherClientWaitsFor() throws Exception {
-        try (ServerFixture fixture =
-                new ServerFixture(new RespServerSettings(10, 16 << 20, Duration.ofMinutes(10)), null, 20_000)) {
+        try (ServerFixture fixture = new ServerFixture(smallSettings, null, 20_000)) {
             fixture.publishReplyingGroup(
                     new RespWriter().writeBulkString(new byte[30 << 20]).takeBytes());
             Socket blockedClient = fixture.connectClient();
-            assertThat(readFirstByte(blockedClient, "SET key 1 GET\r\nDEL key\r\n"))
+            assertThat(readFirstByte(blockedClient, "GET key\r\nMGET key key\r\n"))
                     .isEqualTo('$');
 
             assertThat(readFirstByte(fixture.connectClient(), "GET key\r\n")).isEqualTo('$');
@@ -81,8 +93,93 @@ class ConnectionLifetimeTest {
         }
     }
 
+    /** After a close, the client would resend its write. */
+    @Test
+    void keepsAClientWithAPlainWriteWhoseUnreadReplyAnotherClientWaitsFor() throws Exception {
+        byte[] value = new byte[30 << 20];
+        new Random(1).nextBytes(value);
+        byte[] reply = new RespWriter().writeBulkString(value).takeBytes();
+        try (ServerFixture fixture = new ServerFixture(smallSettings, null, 20_000)) {
+            fixture.publishReplyingGroup(reply);
+            Socket blockedClient = fixture.connectClient();
+            assertThat(readFirstByte(blockedClient, "SET key 1 GET\r\nDEL key\r\n"))
+                    .isEqualTo('$');
+
+            Socket otherClient = fixture.connectClient();
+            assertThat(readFirstByte(otherClient, "GET key\r\n")).isEqualTo('$');
+            otherClient.close();
+
+            byte[] rest = blockedClient.getInputStream().readNBytes(reply.length - 1);
+            assertThat(Arrays.equals(rest, 0, rest.length, reply, 1, reply.length))
+                    .isTrue();
+            assertThat(Arrays.equals(blockedClient.getInputStream().readNBytes(reply.length), reply))
+                    .isTrue();
+            assertThat(fixture.server.getSpillFiles().getUsedBytes()).isZero();
+        }
+    }
+
+    /** The connection is idle after the first write, but its client may not have finished the pipeline. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipsTheIncompleteSaveOfAPausedClientAndItsUnlock(boolean isTransaction) throws Exception {
+        try (ServerFixture fixture = new ServerFixture(smallSettings, null, 20_000)) {
+            fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+            Socket client = fixture.connectClient();
+            assertThat(readFirstByte(client, "SET gold 100\r\n")).isEqualTo('+');
+            String save = "*3\r\n$3\r\nSET\r\n$4\r\nsave\r\n$1000000\r\n" + "x".repeat(1_000_000);
+            writeText(client, isTransaction ? "MULTI\r\n" + save + "\r\n" : save);
+            CreditPool pool = fixture.server.getPool();
+            waitUntil(() -> pool.getGrantedBytes() > 900_000);
+
+            CreditAccount holder = ManualOwner.exhaustPool(pool);
+            assertThat(new ManualOwner(pool).account.reserveBytes(8 << 20, Priority.REQUIRED))
+                    .isFalse();
+            waitUntil(() -> pool.getGrantedBytes() == holder.getGrantedBytes());
+            writeText(client, (isTransaction ? "EXEC\r\n" : "\r\n") + "DEL save\r\n");
+
+            assertThat(readLines(client).skip(isTransaction ? 3 : 1).limit(2))
+                    .containsExactly("-CLUSTERDOWN", "-CLUSTERDOWN");
+            assertThat(fixture.answeredWriteCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void refusesTheRestOfABlockingPipelineWhoseMemoryAnotherClientWaitsFor() throws Exception {
+        try (ServerFixture fixture = new ServerFixture(settings, null, 20_000)) {
+            fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+            Socket client = fixture.connectClient();
+            writeText(client, "SET gold 100\r\n" + ("ECHO " + "x".repeat(10_000) + "\r\n").repeat(3_000));
+            CreditPool pool = fixture.server.getPool();
+
+            ManualOwner.exhaustPool(pool);
+            assertThat(new ManualOwner(pool).account.reserveBytes(8 << 20, Priority.REQUIRED))
+                    .isFalse();
+            writeText(client, ("ECHO " + "x".repeat(10_000) + "\r\n").repeat(3_000));
+
+            assertThat(readLines(client).filter(line -> !line.startsWith("$")).limit(6_001))
+                    .hasSize(6_001)
+                    .last()
+                    .asString()
+                    .startsWith("-TOOLARGE");
+        }
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(1);
+        }
+    }
+
+    private static Stream<String> readLines(Socket client) throws IOException {
+        return new BufferedReader(new InputStreamReader(client.getInputStream(), ISO_8859_1)).lines();
+    }
+
+    private static void writeText(Socket client, String text) throws IOException {
+        client.getOutputStream().write(text.getBytes(ISO_8859_1));
+    }
+
     private static int readFirstByte(Socket client, String request) throws Exception {
-        client.getOutputStream().write(request.getBytes(ISO_8859_1));
+        writeText(client, request);
         return client.getInputStream().read();
     }
 }

@@ -8,14 +8,15 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.ManualOwner;
+import io.shardgate.router.memory.Priority;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
-import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -118,7 +119,7 @@ class ServerMemoryTest {
 
     /** A worker parses the first request, so the later input waits. */
     @Test
-    void dropsTheRestOfAClosedMultiplexedConnectionWithoutMemory() throws Exception {
+    void leavesTheRestOfAClosedConnectionInItsSocketUntilItHasMemory() throws Exception {
         startServer(10, null);
         fixture.publishSilentGroup();
         blockDecoders();
@@ -131,18 +132,63 @@ class ServerMemoryTest {
         while (fixture.server.getUsedBytes() < holder.getGrantedBytes() + 190_000) {
             Thread.sleep(1);
         }
-        sendText(client, "PING\r\n".repeat(7_000));
+        BufferedReader replies = sendText(client, "PING\r\n".repeat(7_000));
+        long usedBytes = fixture.server.getUsedBytes();
         client.shutdownOutput();
+        Thread.sleep(200);
+        assertThat(fixture.server.getUsedBytes()).isLessThanOrEqualTo(usedBytes + (16 << 10));
 
-        while (fixture.server.getUsedBytes() > holder.getGrantedBytes()) {
+        holder.closeAccount();
+        decoderRelease.complete(true);
+
+        assertThat(replies.lines().filter("+PONG"::equals)).hasSize(7_001);
+    }
+
+    @Test
+    void acceptsAPasswordAfterTheResetOfAUsedConnection() throws IOException {
+        startServer(10, PASSWORD);
+        String input = "AUTH " + PASSWORD + "\r\n" + "PING\r\n".repeat(7_000) + "RESET\r\n";
+        assertThat(sendText(fixture.connectClient(), input + "AUTH " + PASSWORD + "\r\nQUIT\r\n")
+                        .lines())
+                .endsWith("+RESET", "+OK", "+OK");
+    }
+
+    @Test
+    void countsAConnectionAsUnauthenticatedAfterItsReset() throws IOException {
+        startServer(1, PASSWORD);
+        Socket client = fixture.connectClient();
+        assertThat(sendText(client, "AUTH " + PASSWORD + "\r\nRESET\r\n")
+                        .lines()
+                        .limit(2))
+                .containsExactly("+OK", "+RESET");
+        assertThat(sendText(client, "PING\r\n").readLine()).startsWith("-NOAUTH");
+
+        assertThat(sendText(fixture.connectClient(), "AUTH " + PASSWORD + "\r\n")
+                        .readLine())
+                .isEqualTo("+OK");
+    }
+
+    /** A worker parses the first request, so the router pauses its input for longer than the request timeout. */
+    @Test
+    void drainAnswersTheInputThatWaitsInTheSocket() throws Exception {
+        fixture = new ServerFixture(new RespServerSettings(10, BUDGET_BYTES, LONG_TIMEOUT), null, 100);
+        blockDecoders();
+        Socket client = fixture.connectClient();
+        CreditAccount holder = new ManualOwner(fixture.server.getPool()).account;
+        assertThat(holder.reserveBytes(BUDGET_BYTES / 2, Priority.REQUIRED)).isTrue();
+        sendText(client, "INFO" + " x".repeat(8_200) + "\r\nPING\r\n");
+        while (fixture.server.getUsedBytes() < holder.getGrantedBytes() + 190_000) {
             Thread.sleep(1);
         }
-        try {
-            assertThat(client.getInputStream().read()).isEqualTo(-1);
-        } catch (SocketException error) {
-            // The router has closed the socket with unread input.
-            assertThat(error).hasMessage("Connection reset");
-        }
+        BufferedReader replies = sendText(client, "PING\r\n".repeat(7_000));
+        FutureTask<Boolean> drain = new FutureTask<>(() -> fixture.server.drainConnections(LONG_TIMEOUT));
+        Thread.startVirtualThread(drain);
+        Thread.sleep(400);
+
+        decoderRelease.complete(true);
+
+        assertThat(replies.lines().filter("+PONG"::equals)).hasSize(7_001);
+        assertThat(drain.get()).isTrue();
     }
 
     @Test
