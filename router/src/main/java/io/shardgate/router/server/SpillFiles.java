@@ -89,6 +89,8 @@ final class SpillFiles {
         return null;
     }
 
+    /** {@link Spill#deleteFile} closes the arena. */
+    @SuppressWarnings("MustBeClosedChecker")
     private Spill writeFile(Path directory, List<ByteBuffer> ranges, long byteCount) throws IOException {
         FileStore volume = Files.getFileStore(directory);
         if (volume.type().equals("tmpfs")) {
