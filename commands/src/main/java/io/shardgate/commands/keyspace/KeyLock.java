@@ -5,6 +5,7 @@ import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowChange.Kind;
+import io.shardgate.protocol.Slots;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
     /** The value of the change that deletes a placeholder, which is not the deletion of a key. */
     private static final byte[] PLACEHOLDER_DELETION = FieldRows.encodeFragment(KeyHead.NO_BYTES, List.of());
 
-    /** Locks the key of {@code headKey} at the sequence of the current write. */
+    /** Locks the key of {@code headKey} at the sequence of the current write. The budget counts the header, as it does for {@link #unlockKey}. */
     public static void lockKey(RowBuffer rows, byte[] headKey, long priority, boolean changesListing) {
         ByteBuffer record = rows.findRecord(headKey);
         byte[] header = record == null ? KeyHead.NO_BYTES : copyHeader(record, 0);
@@ -36,11 +37,11 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
                 .putLong(priority)
                 .put(header)
                 .array();
-        changeHead(
-                rows,
-                record == null ? Kind.PUT : Kind.APPEND,
-                headKey,
-                FieldRows.encodeFragment(lockedHeader, List.of()));
+        if (record == null) {
+            changeHead(rows, Kind.PUT, headKey, FieldRows.encodeFragment(lockedHeader, List.of()));
+        } else {
+            rows.appendHeader(headKey, lockedHeader);
+        }
     }
 
     public static @Nullable KeyLock findLock(RecordReader rows, byte[] headKey) {
@@ -59,6 +60,11 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
                         bytes.get(offset + 1) != 0);
     }
 
+    /** Returns whether the header of the locked head {@code record} is the lock alone. */
+    static boolean isPlaceholder(ByteBuffer record) {
+        return new FieldRecord(record).getBodyStart() == FieldRecord.HEADER_OFFSET + PREFIX_BYTES;
+    }
+
     /** Returns the offset of the {@link KeyHead} in the header that starts at {@code offset}. */
     static int skipLock(ByteBuffer bytes, int offset) {
         return bytes.get(offset) == CODE ? offset + PREFIX_BYTES : offset;
@@ -71,6 +77,10 @@ public record KeyLock(byte[] headKey, long prepareSequence, long priority, boole
         }
         FieldRows.Fragment first = FieldRows.Fragment.parseFragment(change.value(), 0);
         return first.headerEnd() > first.headerStart() && change.value()[first.headerStart()] == CODE;
+    }
+
+    public int computeSlot() {
+        return Slots.computeSlot(RowKeys.copyKeyName(headKey));
     }
 
     public boolean isHeldIn(RecordReader rows) {
