@@ -11,11 +11,11 @@ The evidence lasts for the time of one stall. A write with a request ID needs it
 | Close each such connection | Safe, but it disconnected a large `valkey-cli --pipe` at its first stall. That implementation is not in the history. |
 | Wait until the input has been read to its end | Kept, but a stream above the memory never gets there |
 | Read more than the kernels can buffer: the receive buffer and 16 MiB | Kept. The credit is reserved at once, with the pool's overdraft, because connections with parts of it would deadlock. Each further stall costs as much again. |
-| Wait until the client's kernel acknowledges a later reply; a closed socket resets instead | Kept, and preferred, because it needs no memory. There is no reply while the oldest command itself needs a resend. |
+| Wait until the client's kernel acknowledges a later reply; a closed socket resets instead | In 0.3.0, because it needs no memory. Removed: [a half-closed client](bugs/half-closed-client-overwrote-newer-value.md) acknowledges too. |
 | Withhold the end of earlier replies, and send it byte by byte | Not built: it delays acknowledgements, and a first command has no earlier reply |
 | Send TCP urgent data | Not built: a second urgent byte can put the first into the stream |
 
-**The remainder.** If the oldest write needs a resend and its connection is at the memory limit, an open and a closed client give the router the same input.
+**The remainder in 0.3.0**, before queued input could move to a file. If the oldest write needs a resend and its connection is at the memory limit, an open and a closed client give the router the same input.
 That write then gets `CLUSTERDOWN`, or `TIMEOUT` if it may be applied, and the error's acknowledgement lets the rest continue. Release 0.2.0 failed every write that had waited for 1.5 s.
 
 A client that has closed only its sending side still acknowledges replies. It counts as connected until that close is read, and it can read every result.

@@ -473,8 +473,7 @@ until its end, because that client may have repeated its writes elsewhere, and w
 Once a closed connection has made no progress for `--request-timeout`, nothing is sent for it any more, even with a request ID.
 
 A `CALL` without a request ID counts as plain. The close may be behind unread input, so after a stall the writes wait until the router has read that input,
-or the client's kernel has accepted a further reply. If memory permits neither, the oldest write gets `CLUSTERDOWN` or `TIMEOUT` as that reply.
-A client that has closed only its sending side accepts replies, so it counts as connected until that close is read.
+or more than the kernels can buffer. If neither memory nor a temporary file permits that, the oldest write gets `CLUSTERDOWN` or `TIMEOUT`.
 
 The router also tells a primary that is still executing the write. A write that was logged before the close became known there cannot be undone,
 but it precedes the newer ones. A slow plain write also stalls each time that a newer write of its key overtakes it on the primary,

@@ -145,6 +145,32 @@ class ServerMemoryTest {
     }
 
     @Test
+    void runsTheWritesInTheSocketOfAPausedConnectionThatIsReset() throws Exception {
+        startServer(10, null);
+        fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+        blockDecoders();
+        Socket client = fixture.connectClient();
+        CreditAccount holder = new ManualOwner(fixture.server.getPool()).account;
+        assertThat(holder.reserveBytes(BUDGET_BYTES / 2, Priority.REQUIRED)).isTrue();
+        sendText(client, "INFO" + " x".repeat(8_200) + "\r\nPING\r\n");
+        while (fixture.server.getUsedBytes() < holder.getGrantedBytes() + 190_000) {
+            Thread.sleep(1);
+        }
+        sendText(client, "PING\r\n".repeat(3_000) + "SESSION NEW REQID save-1 SET save 1\r\n");
+        Thread.sleep(100);
+        client.setSoLinger(true, 0);
+        client.close();
+        Thread.sleep(100);
+
+        decoderRelease.complete(true);
+
+        while (fixture.server.getRegistry().getConnectionCount() > 0) {
+            Thread.sleep(1);
+        }
+        assertThat(fixture.answeredWriteCount).hasValue(1);
+    }
+
+    @Test
     void acceptsAPasswordAfterTheResetOfAUsedConnection() throws IOException {
         startServer(10, PASSWORD);
         String input = "AUTH " + PASSWORD + "\r\n" + "PING\r\n".repeat(7_000) + "RESET\r\n";
