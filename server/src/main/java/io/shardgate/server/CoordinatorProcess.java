@@ -49,7 +49,7 @@ public final class CoordinatorProcess extends ServerProcess {
         environment.startStateMachine(() -> new Coordinator(
                 environment,
                 store,
-                CoordinatorSettings.createDefault(process.nodeId(), settings.placement()),
+                CoordinatorSettings.createDefault(process.nodeId(), settings.placement(), settings.awaitsRestore()),
                 new ObjectStores()));
         environment.startListener(
                 process.listenAddress(), Set.of(ConnectionRole.PROCESS, ConnectionRole.ADMINISTRATOR));

@@ -14,7 +14,13 @@ public record CoordinatorProcessSettings(
         ProcessSettings process,
         Path dataDirectory,
         @Nullable String zooKeeperConnectString,
-        PlacementSettings placement) {
+        PlacementSettings placement,
+        boolean awaitsRestore) {
+    public CoordinatorProcessSettings(
+            ProcessSettings process, Path dataDirectory, @Nullable String zooKeeperConnectString, PlacementSettings placement) {
+        this(process, dataDirectory, zooKeeperConnectString, placement, false);
+    }
+
     public CoordinatorProcessSettings {
         process.requireClusterSecretUnlessLoopback();
         process.requireSecretUnlessLoopback(

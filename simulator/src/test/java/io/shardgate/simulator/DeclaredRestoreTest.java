@@ -110,6 +110,29 @@ class DeclaredRestoreTest extends AbandonedHistoryFixture {
         assertThat(runCommand("GET", KEY)).isEqualTo("new");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leftoverDirectoriesFormNoClusterBesideCoordinatorsThatAwaitARestore(boolean keepRunning) {
+        if (keepRunning) {
+            cluster.getCoordinators().forEach(Host::killProcess);
+            runForSeconds(3);
+        } else {
+            stopServers();
+        }
+        router.killProcess();
+        cluster.getMetadata().restoreContents(Map.of());
+        cluster.getCoordinators().forEach(coordinator -> coordinator.setAwaitsRestore(true));
+        cluster.getHosts().stream().filter(host -> !host.isRunning()).forEach(Host::startProcess);
+        runForSeconds(10);
+
+        assertThat(cluster.fetchStatus().clusterId()).isZero();
+        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("wait for 'cluster restore'"));
+        assertRefused(new AdminCommand.RecoverGroup(0), "--await-restore");
+
+        runDeclaredRestore(backup);
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+    }
+
     @Test
     void routerOfTheOriginalClusterServesNothing() {
         copyFilesBackExcept(backup, List.of());

@@ -1,5 +1,6 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.core.topology.Location;
 import io.shardgate.server.CoordinatorProcess;
 import io.shardgate.server.CoordinatorProcessSettings;
@@ -133,6 +134,11 @@ public abstract class ServerCommand implements Runnable {
                 description = "Use an existing ZooKeeper ensemble instead of the embedded one.")
         private @Nullable String zooKeeperConnectString;
 
+        @Option(
+                names = CoordinatorSettings.AWAIT_RESTORE_OPTION,
+                description = "With empty metadata, wait for a restore, and adopt no cluster from the storage nodes.")
+        private boolean awaitsRestore;
+
         @Mixin
         private CoordinatorOptions options;
 
@@ -149,7 +155,7 @@ public abstract class ServerCommand implements Runnable {
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
             dataDirectory.recordCoordinators(settings, zooKeeperConnectString);
             return CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
-                    settings, dataDirectory.path, zooKeeperConnectString, options.createPlacementSettings()));
+                    settings, dataDirectory.path, zooKeeperConnectString, options.createPlacementSettings(), awaitsRestore));
         }
     }
 

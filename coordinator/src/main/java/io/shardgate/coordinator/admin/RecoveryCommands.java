@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.GroupSupervisors;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands that preview and start a forced recovery. Each may be executed any number of times. */
 public final class RecoveryCommands {
+    static final String AWAITED_RESTORE_PROBLEM = "the cluster is not initialized, and the coordinators wait for"
+            + " 'cluster restore'; to rebuild it from the storage nodes instead, restart them without "
+            + CoordinatorSettings.AWAIT_RESTORE_OPTION;
+
     private static final Pending SURVEY_PENDING = new Pending("the storage nodes are reporting what they hold");
 
     /** Lets a member restart during a recovery without failing the command. */
@@ -119,7 +124,7 @@ public final class RecoveryCommands {
             throw new AdminCommandException(
                     "a restore needs empty coordinators, but these have clusterId=" + state.getClusterId()
                             + " and groupCount=" + state.getGroups().size()
-                            + "; stop every process, and start only the coordinators, on empty data directories");
+                            + "; stop every process, and start only the coordinators, on empty data directories and with " + CoordinatorSettings.AWAIT_RESTORE_OPTION);
         }
         return new AdminResult.Restored(state.getClusterId());
     }
@@ -155,7 +160,9 @@ public final class RecoveryCommands {
 
     /** Lists the running nodes with a directory of {@code groupId} if the coordinators are empty. All must be of one cluster. */
     private List<Node> listMembersOfUnknownCluster(int groupId) throws AdminCommandException {
-        if (state.isInitialized() || !state.getGroups().isEmpty()) {
+        if (state.isAwaitingRestore()) {
+            throw new AdminCommandException(AWAITED_RESTORE_PROBLEM);
+        } else if (state.isInitialized() || !state.getGroups().isEmpty()) {
             return List.of();
         }
         List<Node> members = state.getNodes().values().stream()
@@ -304,7 +311,8 @@ public final class RecoveryCommands {
         }
         if (!preview.listShardIdsWithoutCopy().isEmpty()) {
             causes.add("no running node has an intact copy of the shards " + preview.listShardIdsWithoutCopy()
-                    + ", which would become empty");
+                    + ", which would become empty although 'node salvage' or a backup may still have their data;"
+                    + " see 'A shard has no intact copy' in the runbooks");
         }
         return String.join(", and ", causes)
                 + ". Start every node whose disk still exists. To give that data up instead, add "

@@ -70,7 +70,7 @@ public final class NodeAdmission {
     /** Adopts the cluster ID and the group of a registered node, if the metadata has lost them. */
     public void repairCluster(Node node) {
         Heartbeat heartbeat = node.getHeartbeat();
-        if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != state.getClusterId()) {
+        if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != state.getClusterId() && !state.isAwaitingRestore()) {
             repairClusterId(node);
         }
         if (state.findGroupOfDisk(heartbeat) == null) {

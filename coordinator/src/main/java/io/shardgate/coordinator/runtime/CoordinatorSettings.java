@@ -12,6 +12,7 @@ import io.shardgate.core.topology.MovePlan;
  * @param maxMovesPerGroup limit of concurrent moves into or out of a group, for drains and the balancer
  * @param moveHistorySize the number of ended moves that are kept
  * @param maxHeartbeatsPerSecond above this rate of the whole fleet, busy nodes are asked for fewer heartbeats
+ * @param awaitsRestore empty metadata adopts no cluster, because a leftover directory looks like one after a power loss
  */
 public record CoordinatorSettings(
         String nodeId,
@@ -22,13 +23,16 @@ public record CoordinatorSettings(
         int maxMovesPerGroup,
         int moveHistorySize,
         int maxHeartbeatsPerSecond,
-        PlacementSettings placement) {
+        PlacementSettings placement,
+        boolean awaitsRestore) {
+    public static final String AWAIT_RESTORE_OPTION = "--await-restore";
+
     public static CoordinatorSettings createDefault(String nodeId) {
-        return createDefault(nodeId, PlacementSettings.DEFAULT);
+        return createDefault(nodeId, PlacementSettings.DEFAULT, false);
     }
 
-    public static CoordinatorSettings createDefault(String nodeId, PlacementSettings placement) {
+    public static CoordinatorSettings createDefault(String nodeId, PlacementSettings placement, boolean awaitsRestore) {
         return new CoordinatorSettings(
-                nodeId, 900, 2_500, 50_000_000, MovePlan.ADAPTIVE_COPY_RATE, 2, 512, 4_000, placement);
+                nodeId, 900, 2_500, 50_000_000, MovePlan.ADAPTIVE_COPY_RATE, 2, 512, 4_000, placement, awaitsRestore);
     }
 }

@@ -139,6 +139,11 @@ public final class ClusterState {
         context.writer.runWhenDurable(() -> publisher.publishClusterId(newCluster.clusterId()));
     }
 
+    /** Returns whether the operator has started these coordinators for a restore, which has not begun. */
+    public boolean isAwaitingRestore() {
+        return context.settings.awaitsRestore() && !isInitialized();
+    }
+
     /** Takes the ID that data directories report. Their groups then restore the pools and the shard map. */
     public void adoptClusterId(long clusterId) {
         savePools(PoolsRecord.EMPTY);

@@ -26,13 +26,17 @@ import org.slf4j.LoggerFactory;
 final class BlockBackups implements AutoCloseable {
     static final String FILE_NAME = "last-blocks";
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(BlockBackups.class);
     private static final FileEnvelope ENVELOPE = new FileEnvelope(0x5347424b, 1); // "SGBK"
     private static final int SLOT_COUNT = 2;
     private static final int SLOT_BYTES = 2 * DirectIo.BLOCK_BYTES;
+    static final int FILE_BYTES = SLOT_COUNT * SLOT_BYTES;
 
     /** The first bytes of the block at {@code offset}, in the segment with {@code salt}. */
-    record Backup(long salt, long offset, byte[] bytes) {}
+    record Backup(long salt, long offset, byte[] bytes) {
+        long getEndOffset() {
+            return offset + bytes.length;
+        }
+    }
 
     private final SegmentIo io;
     private final Path path;
@@ -56,16 +60,10 @@ final class BlockBackups implements AutoCloseable {
         }
     }
 
-    /** Returns whether a copy is of a segment that {@code segments} lacks. */
-    boolean hasCopyOfOtherSegment(List<Segment> segments) throws IOException {
-        return readBackups().stream()
-                .anyMatch(backup -> segments.stream().noneMatch(segment -> segment.salt() == backup.salt()));
-    }
-
     /** Durably replaces both copies, because one may be of a torn batch. The block of {@code backup} must be durable. */
     void resetBackups(Backup backup) throws IOException {
-        if (!DurableFiles.isPresent(path) || Files.size(path) != SLOT_COUNT * SLOT_BYTES) {
-            DurableFiles.replaceFile(path, new byte[SLOT_COUNT * SLOT_BYTES]);
+        if (!DurableFiles.isPresent(path) || Files.size(path) != FILE_BYTES) {
+            DurableFiles.replaceFile(path, new byte[FILE_BYTES]);
         }
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
             writeBackup(backup);
@@ -104,7 +102,7 @@ final class BlockBackups implements AutoCloseable {
         return channel;
     }
 
-    private List<Backup> readBackups() throws IOException {
+    List<Backup> readBackups() throws IOException {
         List<Backup> backups = new ArrayList<>();
         if (DurableFiles.isPresent(path)) {
             try (SegmentReader reader = new SegmentReader(io, path, SLOT_BYTES)) {
@@ -144,12 +142,7 @@ final class BlockBackups implements AutoCloseable {
                 return;
             }
         }
-        LOGGER.info("restoring a block from its copy: segment={} offset={}", segment.path(), backup.offset());
-        try (FileChannel output = io.openFile(segment.path(), StandardOpenOption.WRITE)) {
-            io.writeBlocks(
-                    output, buffer.clear().put(block).put(0, backup.bytes()).flip(), backup.offset());
-            io.syncFile(output);
-        }
+        io.restoreBlock(segment.path(), buffer.clear().put(block).put(0, backup.bytes()).flip(), backup.offset());
     }
 
     /** Returns the end of the last valid payload. No checksum covers the padding after it. */

@@ -1,5 +1,6 @@
 package io.shardgate.disk.log;
 
+import java.nio.file.Files;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
@@ -24,31 +25,23 @@ final class LogRecovery {
 
     private LogRecovery() {}
 
+    /** {@code invalidPaths} are spares without a valid header. */
+    private record ValidLog(List<SegmentScan> scans, List<Path> invalidPaths, int nextRecordNumber) {}
+
     /** Fills {@code index} and {@code pool}, and returns the writer. No record of a corrupt log is erased. */
     static SegmentWriter recoverLog(SegmentIo io, SegmentPool pool, LogIndex index, long scannedBytes)
             throws IOException {
-        List<Path> invalidPaths = new ArrayList<>();
-        List<Segment> segments = readHeaders(io, pool.listSegmentFiles(), invalidPaths);
-        if (!segments.isEmpty()) {
-            new BlockBackups(io, segments.getLast()).restoreBlocks(segments);
-        }
-        List<SegmentScan> scans = scanSegments(io, segments, scannedBytes);
-        for (Path path : invalidPaths) {
-            if (scans.isEmpty() || !isUnusedSpare(io, pool, path, scans.getLast())) {
-                throw new CorruptionException("segment=" + path + " has no valid header");
-            }
-        }
+        ValidLog log = validateLog(io, pool.listSegmentFiles(), index, scannedBytes);
+        List<SegmentScan> scans = log.scans();
         if (scans.isEmpty()) {
             return createWriter(io, pool.createFirstSegment(), Segment.FIRST_RECORD_OFFSET, 0, 0);
         }
-        boolean hasSpare = hasSpare(scans);
-        int nextRecordNumber = replayScans(scans, scans.size() - (hasSpare ? 2 : 1), index);
-        SegmentScan tail = scans.get(scans.size() - (hasSpare ? 2 : 1));
-        for (Path path : invalidPaths) {
+        SegmentScan tail = scans.get(getTailIndex(scans));
+        for (Path path : log.invalidPaths()) {
             LOGGER.warn("replacing spare segment={}, which has no valid header", path);
             pool.deleteSpareFile(path);
         }
-        pool.restoreSegments(scans.stream().map(SegmentScan::segment).toList(), hasSpare);
+        pool.restoreSegments(scans.stream().map(SegmentScan::segment).toList(), hasSpare(scans));
 
         if (tail.tornEndOffset() > tail.endOffset()) {
             LOGGER.info(
@@ -57,23 +50,72 @@ final class LogRecovery {
                     tail.endOffset(),
                     index.getLastIndex());
         }
-        return createWriter(io, tail.segment(), tail.endOffset(), tail.tornEndOffset(), nextRecordNumber);
+        return createWriter(io, tail.segment(), tail.endOffset(), tail.tornEndOffset(), log.nextRecordNumber());
     }
 
-    /** Returns the index of the segments among {@code paths}, and changes no file. */
-    static LogIndex inspectLog(SegmentIo io, List<Path> paths) throws IOException {
+    /** Returns the index that a start would build from the segments at {@code paths}, and changes no file. */
+    static LogIndex inspectLog(List<Path> paths) throws IOException {
         LogIndex index = new LogIndex();
-        List<Segment> segments = readHeaders(io, paths, new ArrayList<>());
-        List<SegmentScan> scans = scanSegments(io, segments, Long.MAX_VALUE);
-        int _ = replayScans(scans, scans.size() - (hasSpare(scans) ? 2 : 1), index);
-        // No segment follows a spare. Without one, the block copies identify the segments of the last two batches.
-        if (!segments.isEmpty()
-                && !hasSpare(scans)
-                && new BlockBackups(io, segments.getLast()).hasCopyOfOtherSegment(segments)) {
-            throw new CorruptionException(
-                    "the log segments after segment=" + segments.getLast().path() + " are missing");
-        }
+        ValidLog _ = validateLog(new InspectionIo(), paths, index, Long.MAX_VALUE);
         return index;
+    }
+
+    /** Fills {@code index}, or throws a CorruptionException. It writes only through {@link SegmentIo#restoreBlock}. */
+    private static ValidLog validateLog(SegmentIo io, List<Path> paths, LogIndex index, long scannedBytes)
+            throws IOException {
+        List<Path> invalidPaths = new ArrayList<>();
+        List<Segment> segments = readHeaders(io, paths, invalidPaths);
+        for (Segment segment : segments) {
+            // A segment gets its name only after its whole capacity is durable.
+            long fileBytes = Files.size(segment.path());
+            if (fileBytes < segment.capacityBytes()) {
+                throw new CorruptionException("segment=" + segment.path() + " is truncated: it has fileBytes="
+                        + fileBytes + ", expected at least " + segment.capacityBytes());
+            }
+        }
+        if (!segments.isEmpty()) {
+            new BlockBackups(io, segments.getLast()).restoreBlocks(segments);
+        }
+        List<SegmentScan> scans = scanSegments(io, segments, scannedBytes);
+        for (Path path : invalidPaths) {
+            if (scans.isEmpty() || !isUnusedSpare(io, path, scans.getLast())) {
+                throw new CorruptionException("segment=" + path + " has no valid header");
+            }
+        }
+        int nextRecordNumber = replayScans(scans, getTailIndex(scans), index);
+        if (!scans.isEmpty()) {
+            checkLastBatches(scans, new BlockBackups(io, segments.getLast()).readBackups());
+        }
+        return new ValidLog(scans, invalidPaths, nextRecordNumber);
+    }
+
+    /** The block copies show where the last two batches have ended. Only the later batch can be torn. */
+    private static void checkLastBatches(List<SegmentScan> scans, List<BlockBackups.Backup> backups) {
+        int knownCount = 0;
+        int incompleteCount = 0;
+        for (BlockBackups.Backup backup : backups) {
+            for (SegmentScan scan : scans) {
+                if (scan.segment().salt() == backup.salt()) {
+                    knownCount++;
+                    incompleteCount += scan.endOffset() < backup.getEndOffset() ? 1 : 0;
+                }
+            }
+        }
+        Segment lastSegment = scans.getLast().segment();
+        // No segment follows a spare. The batch before the first one of the only segment can be in a released segment.
+        boolean mayBeReleased =
+                scans.size() == 1 && knownCount > 0 && lastSegment.number() != SegmentPool.FIRST_SEGMENT_NUMBER;
+        if (knownCount < backups.size() && !hasSpare(scans) && !mayBeReleased) {
+            throw new CorruptionException("the log segments after segment=" + lastSegment.path() + " are missing");
+        } else if (incompleteCount > 1) {
+            SegmentScan tail = scans.get(getTailIndex(scans));
+            throw new CorruptionException("the records of segment=" + tail.segment().path() + " end at offset="
+                    + tail.endOffset() + ", before the end of a synced batch");
+        }
+    }
+
+    private static int getTailIndex(List<SegmentScan> scans) {
+        return scans.size() - (hasSpare(scans) ? 2 : 1);
     }
 
     /** The last segment is the spare, unless it is the only one or was written to. */
@@ -113,11 +155,11 @@ final class LogRecovery {
      * Returns whether {@code path} directly follows a used segment, and does not continue its records. A recycled file
      * still holds older records, so only the record number tells.
      */
-    private static boolean isUnusedSpare(SegmentIo io, SegmentPool pool, Path path, SegmentScan previous)
+    private static boolean isUnusedSpare(SegmentIo io, Path path, SegmentScan previous)
             throws IOException {
         Integer firstRecordNumber = previous.firstRecordNumber();
         if (firstRecordNumber == null
-                || !pool.hasNumber(path, previous.segment().number() + 1)) {
+                || !SegmentPool.hasNumber(path, previous.segment().number() + 1)) {
             return false;
         }
         try (SegmentReader reader = new SegmentReader(io, path, DirectIo.BLOCK_BYTES)) {

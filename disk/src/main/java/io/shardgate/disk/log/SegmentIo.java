@@ -1,5 +1,7 @@
 package io.shardgate.disk.log;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
@@ -10,6 +12,8 @@ import java.nio.file.StandardOpenOption;
 
 /** The system calls on segment files, always in whole blocks. Tests override them to inject failures. */
 class SegmentIo {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentIo.class);
+
     private final DirectIo directIo;
     private Runnable openListener = () -> {};
 
@@ -38,6 +42,20 @@ class SegmentIo {
 
     void writeBlocks(FileChannel channel, ByteBuffer blocks, long offset) throws IOException {
         DurableFiles.writeFully(channel, blocks, offset);
+    }
+
+    /** Reads into the cleared buffer {@code blocks}. {@code channel} is of {@code path}. */
+    void readBlocks(FileChannel channel, Path path, ByteBuffer blocks, long offset) throws IOException {
+        channel.read(blocks, offset);
+    }
+
+    /** Durably replaces a damaged block. */
+    void restoreBlock(Path path, ByteBuffer block, long offset) throws IOException {
+        LOGGER.info("restoring a block from its copy: segment={} offset={}", path, offset);
+        try (FileChannel output = openFile(path, StandardOpenOption.WRITE)) {
+            writeBlocks(output, block, offset);
+            syncFile(output);
+        }
     }
 
     /** Calls fdatasync. */

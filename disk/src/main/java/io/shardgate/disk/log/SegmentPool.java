@@ -74,8 +74,8 @@ final class SegmentPool implements AutoCloseable {
         return listFiles(SEGMENT_SUFFIX);
     }
 
-    boolean hasNumber(Path path, long number) {
-        return path.equals(getPath(number, SEGMENT_SUFFIX));
+    static boolean hasNumber(Path path, long number) {
+        return path.endsWith(formatName(number, SEGMENT_SUFFIX));
     }
 
     /** Deletes a spare that recovery cannot use. */
@@ -262,7 +262,11 @@ final class SegmentPool implements AutoCloseable {
     }
 
     private Path getPath(long number, String suffix) {
-        return directory.resolve(String.format(Locale.ROOT, "%012d", number) + suffix);
+        return directory.resolve(formatName(number, suffix));
+    }
+
+    private static String formatName(long number, String suffix) {
+        return String.format(Locale.ROOT, "%012d", number) + suffix;
     }
 
     private List<Path> listFiles(String suffix) throws IOException {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and validates the records of one segment file, on one thread. */
 final class SegmentReader implements AutoCloseable {
+    private final SegmentIo io;
+    private final Path path;
     private final FileChannel channel;
     private final long fileBytes;
     private final Arena arena = Arena.ofConfined();
@@ -21,6 +23,8 @@ final class SegmentReader implements AutoCloseable {
     private long bufferOffset;
 
     SegmentReader(SegmentIo io, Path path, int bufferBytes) throws IOException {
+        this.io = io;
+        this.path = path;
         channel = io.openFile(path, StandardOpenOption.READ);
         fileBytes = channel.size();
         buffer = DirectIo.allocateBuffer(arena, bufferBytes).limit(0);
@@ -95,7 +99,7 @@ final class SegmentReader implements AutoCloseable {
     private boolean fillBuffer(long offset) throws IOException {
         if (offset < bufferOffset || offset >= bufferOffset + buffer.limit()) {
             bufferOffset = DirectIo.alignDown(offset);
-            channel.read(buffer.clear(), bufferOffset);
+            io.readBlocks(channel, path, buffer.clear(), bufferOffset);
             buffer.flip();
         }
         return offset < bufferOffset + buffer.limit();

@@ -15,6 +15,9 @@ import java.util.Set;
 
 /** A storage directory is whole if it has the log entries and the stores that its group state names. */
 final class DirectoryDefects {
+    /** Each release that supports this format level writes the file {@code last-blocks}. */
+    private static final int BLOCK_BACKUPS_LEVEL = 3;
+
     private DirectoryDefects() {}
 
     /** {@code fileNames} are the paths of the files in {@code directory}, relative to it. */
@@ -31,6 +34,9 @@ final class DirectoryDefects {
             if (log.firstIndex() > saved.replayIndex() || log.lastIndex() < saved.index()) {
                 defects.add("lacks log segments: it has indexes " + log.firstIndex() + ".." + log.lastIndex()
                         + ", and needs " + saved.replayIndex() + ".." + saved.index());
+            }
+            if (!log.hasBlockBackups() && saved.formatLevel() >= BLOCK_BACKUPS_LEVEL) {
+                defects.add("lacks live/log/last-blocks or a part of it, so the end of its log is unknown");
             }
             for (GroupSnapshot.Shard shard : saved.listStoredShards()) {
                 String prefix = "live/stores/" + StoreCatalog.formatNamePrefix(shard.getStoreId());

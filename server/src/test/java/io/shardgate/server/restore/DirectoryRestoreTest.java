@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -61,6 +62,24 @@ class DirectoryRestoreTest {
 
         assertThat(listDefects(node))
                 .containsExactly("is damaged: the log segments after segment=live/log/000000000002.log are missing");
+    }
+
+    /** The saved group state precedes the last writes, so only the log's own files show their loss. */
+    @ParameterizedTest
+    @CsvSource({"true, is damaged: segment=live/log/000000000003.log", "false, lacks live/log/last-blocks"})
+    void copyThatEndsEarlyIsADefect(boolean isSegmentTruncated, String expectedDefect, @TempDir Path copy)
+            throws IOException {
+        extractFixture("format-4", copy);
+        Path node = copy.resolve("data/storage-0-0");
+        assertThat(listDefects(node)).isEmpty();
+
+        Files.delete(node.resolve("live/log/last-blocks"));
+        if (isSegmentTruncated) {
+            Path segment = node.resolve("live/log/000000000003.log");
+            Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) Files.size(segment) - 4096));
+        }
+
+        assertThat(listDefects(node)).singleElement().asString().startsWith(expectedDefect);
     }
 
     @Test

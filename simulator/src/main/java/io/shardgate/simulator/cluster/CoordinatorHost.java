@@ -40,11 +40,21 @@ public final class CoordinatorHost extends Host {
                 defaults.maxMovesPerGroup(),
                 defaults.moveHistorySize(),
                 defaults.maxHeartbeatsPerSecond(),
-                placement);
+                placement,
+                false);
     }
 
     /** Applies to the processes that start later. */
     public void setMaxHeartbeatsPerSecond(int maxHeartbeatsPerSecond) {
+        updateSettings(maxHeartbeatsPerSecond, settings.awaitsRestore());
+    }
+
+    /** Applies to the processes that start later. */
+    public void setAwaitsRestore(boolean awaitsRestore) {
+        updateSettings(settings.maxHeartbeatsPerSecond(), awaitsRestore);
+    }
+
+    private void updateSettings(int maxHeartbeatsPerSecond, boolean awaitsRestore) {
         settings = new CoordinatorSettings(
                 settings.nodeId(),
                 settings.primarySilenceMillis(),
@@ -54,7 +64,8 @@ public final class CoordinatorHost extends Host {
                 settings.maxMovesPerGroup(),
                 settings.moveHistorySize(),
                 maxHeartbeatsPerSecond,
-                settings.placement());
+                settings.placement(),
+ awaitsRestore);
     }
 
     @Override
