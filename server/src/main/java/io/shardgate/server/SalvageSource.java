@@ -1,5 +1,8 @@
 package io.shardgate.server;
 
+import java.util.stream.Stream;
+import java.util.Map;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
@@ -18,6 +21,8 @@ import java.util.List;
 
 /** What the data directory of one stopped member holds of a shard. */
 record SalvageSource(Path directory, FileDisk disk, LogStore log, History history, GroupSnapshot.Shard shard) {
+    static final String MEMBER_FILE_NAME = "member";
+
     private static final int READ_BYTES = 1 << 20;
 
     /** The components of the member file that name its group. */
@@ -27,7 +32,7 @@ record SalvageSource(Path directory, FileDisk disk, LogStore log, History histor
     record History(GroupIdentity group, StoreId storeId, long recoveryTerm) {}
 
     static SalvageSource readSource(Path directory, FileDisk disk, int shardId) throws IOException {
-        byte[] memberContent = disk.readStateFile("member");
+        byte[] memberContent = disk.readStateFile(MEMBER_FILE_NAME);
         byte[] stateContent = disk.readStateFile(GroupSnapshot.FILE_NAME);
         if (memberContent == null || stateContent == null) {
             throw new IOException("dataDirectory=" + directory + " lacks the state files of a member");
@@ -47,31 +52,28 @@ record SalvageSource(Path directory, FileDisk disk, LogStore log, History histor
                 directory, disk, disk.openLog(), new History(group, shard.getStoreId(), state.recoveryTerm()), shard);
     }
 
-    List<Path> listQuarantines() {
+    /** Returns whether {@code disk} was emptied by the quarantine of its whole node, and has not received a group state since. */
+    static boolean isBlankAfterQuarantine(FileDisk disk) {
+        return disk.readStateFile(GroupSnapshot.FILE_NAME) == null
+                && disk.listQuarantines().stream().anyMatch(quarantine -> quarantine.storeId() == null);
+    }
+
+    /** Returns whether a store at {@code sequence} may have a write that is not in this member's history. */
+    boolean isSequenceLost(long sequence) {
+        return LostRanges.isSequenceLost(shard.lostRanges(), sequence);
+    }
+
+    /** Returns the last sequence of this member's log that is known to be committed. No write may have been replayed yet. */
+    long findCommittedSequence(Map<Path, ShardStore> copiesByPath) {
         return disk.listQuarantines().stream()
-                .filter(quarantine ->
-                        history.storeId().equals(quarantine.storeId()) && !quarantine.hasDifferentContent())
-                .map(quarantine -> directory.resolve(quarantine.name()))
-                .toList();
-    }
-
-    /** Omits the copies from before a forced recovery, which may be of another history. */
-    List<ShardStore> listCopies(StoreMerger merger) {
-        return listQuarantines().stream()
-                .flatMap(path -> merger.findCopy(path).stream())
-                .filter(copy -> !new LostRanges(shard.lostRanges()).hasLossAfter(copy.getAppliedSequence()))
-                .toList();
-    }
-
-    /** Returns the last sequence that this member is known to have committed. No write may have been replayed yet. */
-    long findCommittedSequence(StoreMerger merger) {
-        return listCopies(merger).stream()
+                .flatMap(quarantine -> Stream.ofNullable(copiesByPath.get(directory.resolve(quarantine.name()))))
                 .mapToLong(ShardStore::getAppliedSequence)
                 .reduce(shard.sequence(), Math::max);
     }
 
     /** Applies the logged writes up to {@code lastSequence} that continue {@code copy}. */
     void replayLog(ShardStore copy, long lastSequence) {
+        skipLostRanges(copy, lastSequence);
         for (long index = log.getFirstIndex();
                 index <= log.getLastIndex() && copy.getAppliedSequence() < lastSequence; ) {
             List<LogEntry> entries = log.readEntries(index, READ_BYTES);
@@ -82,7 +84,17 @@ record SalvageSource(Path directory, FileDisk disk, LogStore log, History histor
                         && ShardWrite.readPreviousSequence(payload) == copy.getAppliedSequence()
                         && ShardWrite.readSequence(payload) <= lastSequence) {
                     copy.applyBatch(ShardWrite.decodePayload(payload).changes(), ShardWrite.readSequence(payload));
+                    skipLostRanges(copy, lastSequence);
                 }
+            }
+        }
+    }
+
+    /** No log entry ends the range of a split, a forced recovery or a pool's creation. The log may still have its lost writes. */
+    private void skipLostRanges(ShardStore copy, long lastSequence) {
+        for (SequenceRange range : shard.lostRanges()) {
+            if (range.first() == copy.getAppliedSequence() + 1 && range.last() < lastSequence) {
+                copy.applyBatch(List.of(), range.last() + 1);
             }
         }
     }
