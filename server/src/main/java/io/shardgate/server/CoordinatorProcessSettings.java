@@ -17,7 +17,10 @@ public record CoordinatorProcessSettings(
         PlacementSettings placement,
         boolean awaitsRestore) {
     public CoordinatorProcessSettings(
-            ProcessSettings process, Path dataDirectory, @Nullable String zooKeeperConnectString, PlacementSettings placement) {
+            ProcessSettings process,
+            Path dataDirectory,
+            @Nullable String zooKeeperConnectString,
+            PlacementSettings placement) {
         this(process, dataDirectory, zooKeeperConnectString, placement, false);
     }
 

@@ -77,8 +77,7 @@ final class SalvageCandidates {
                     .filter(path -> String.valueOf(path.getFileName()).startsWith(prefix))
                     .max(Comparator.<Path>comparingInt(path -> path.toString().length())
                             .thenComparing(Comparator.naturalOrder()))
-                    .ifPresentOrElse(
-                            paths::add, () -> excludeStore(quarantine, "it lacks " + history.storeId()));
+                    .ifPresentOrElse(paths::add, () -> excludeStore(quarantine, "it lacks " + history.storeId()));
         } catch (IOException | CorruptionException e) {
             excludeStore(quarantine, "it cannot be read: " + e.getMessage());
         }

@@ -1,23 +1,22 @@
 package io.shardgate.server;
 
-import java.util.stream.Stream;
-import java.util.Map;
-import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.FileDisk;
-import io.shardgate.disk.store.StoreMerger;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.state.GroupSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** What the data directory of one stopped member holds of a shard. */
 record SalvageSource(Path directory, FileDisk disk, LogStore log, History history, GroupSnapshot.Shard shard) {

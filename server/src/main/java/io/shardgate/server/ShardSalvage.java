@@ -1,9 +1,7 @@
 package io.shardgate.server;
 
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.disk.DiskSettings;
@@ -14,9 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Optional;
 
 /** Restores a shard that is damaged on every member, from the readable rows of their quarantines and from their logs. */
 public final class ShardSalvage {
@@ -47,7 +46,8 @@ public final class ShardSalvage {
                             + sources.getFirst().history());
                 }
             }
-            SalvageCandidates candidates = new SalvageCandidates(sources.getFirst().history());
+            SalvageCandidates candidates =
+                    new SalvageCandidates(sources.getFirst().history());
             for (int index = 0; index < disks.size(); index++) {
                 candidates.addQuarantines(dataDirectories.get(index), disks.get(index));
             }

@@ -4,18 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
-import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.state.GroupSnapshot;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.disk.DiskSettings;
-import io.shardgate.core.row.RowChange;
-import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.state.ShardPhase;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,7 +74,8 @@ class ShardSalvageReplayTest {
         quarantineNode("first", CLUSTER_ID + 1);
         writeMember("first", STORED_SEQUENCE + 1, List.of());
 
-        assertThatThrownBy(() -> salvageShard("first")).hasMessageContainingAll("quarantine-000001-node", "clusterId=8");
+        assertThatThrownBy(() -> salvageShard("first"))
+                .hasMessageContainingAll("quarantine-000001-node", "clusterId=8");
     }
 
     private void assertSalvage(long expectedSequence, String... nodeIds) throws IOException {
@@ -83,14 +84,16 @@ class ShardSalvageReplayTest {
             var snapshot = disk.openStore(STORE_ID).openSnapshot();
             assertThat(snapshot.getSequence()).isEqualTo(expectedSequence);
             assertThat(List.of("stored", "logged"))
-                    .allSatisfy(name -> assertThat(snapshot.getStoredValue(createChange(name).key(), _ -> {}))
+                    .allSatisfy(name -> assertThat(
+                                    snapshot.getStoredValue(createChange(name).key(), _ -> {}))
                             .isNotNull());
             snapshot.closeSnapshot();
         }
     }
 
     private long salvageShard(String... nodeIds) throws IOException {
-        return ShardSalvage.salvageShard(0, Stream.of(nodeIds).map(directory::resolve).toList());
+        return ShardSalvage.salvageShard(
+                0, Stream.of(nodeIds).map(directory::resolve).toList());
     }
 
     private void quarantineStore(String nodeId) {
@@ -114,10 +117,31 @@ class ShardSalvageReplayTest {
             byte[] payload = new ShardWrite(0, sequence, List.of(createChange("logged"))).encodePayload();
             disk.openLog().appendEntries(List.of(new LogEntry(1, payload)));
             var shard = new GroupSnapshot.Shard(
-                    new ShardRoute(0, 1, 0), null, ShardPhase.OWNED, 0, 0, sequence, lostRanges, null, 0, List.of(), null, null, 0);
+                    new ShardRoute(0, 1, 0),
+                    null,
+                    ShardPhase.OWNED,
+                    0,
+                    0,
+                    sequence,
+                    lostRanges,
+                    null,
+                    0,
+                    List.of(),
+                    null,
+                    null,
+                    0);
             disk.writeStateFile(
                     GroupSnapshot.FILE_NAME,
-                    new GroupSnapshot(1, List.of(), 1, 0, List.of(shard), List.of(), FormatLevels.MAX_SUPPORTED, null, null)
+                    new GroupSnapshot(
+                                    1,
+                                    List.of(),
+                                    1,
+                                    0,
+                                    List.of(shard),
+                                    List.of(),
+                                    FormatLevels.MAX_SUPPORTED,
+                                    null,
+                                    null)
                             .encodeSnapshot());
         }
     }

@@ -126,7 +126,8 @@ class DeclaredRestoreTest extends AbandonedHistoryFixture {
         runForSeconds(10);
 
         assertThat(cluster.fetchStatus().clusterId()).isZero();
-        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("wait for 'cluster restore'"));
+        assertThat(cluster.fetchStatus().problems())
+                .anyMatch(problem -> problem.contains("wait for 'cluster restore'"));
         assertRefused(new AdminCommand.RecoverGroup(0), "--await-restore");
 
         runDeclaredRestore(backup);

@@ -155,7 +155,11 @@ public abstract class ServerCommand implements Runnable {
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
             dataDirectory.recordCoordinators(settings, zooKeeperConnectString);
             return CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
-                    settings, dataDirectory.path, zooKeeperConnectString, options.createPlacementSettings(), awaitsRestore));
+                    settings,
+                    dataDirectory.path,
+                    zooKeeperConnectString,
+                    options.createPlacementSettings(),
+                    awaitsRestore));
         }
     }
 

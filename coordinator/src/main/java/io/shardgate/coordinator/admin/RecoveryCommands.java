@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.GroupSupervisors;
@@ -9,6 +8,7 @@ import io.shardgate.coordinator.recovery.GroupRecoveries;
 import io.shardgate.coordinator.recovery.GroupRecovery;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.coordinator.state.AppointmentRule;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -124,7 +124,8 @@ public final class RecoveryCommands {
             throw new AdminCommandException(
                     "a restore needs empty coordinators, but these have clusterId=" + state.getClusterId()
                             + " and groupCount=" + state.getGroups().size()
-                            + "; stop every process, and start only the coordinators, on empty data directories and with " + CoordinatorSettings.AWAIT_RESTORE_OPTION);
+                            + "; stop every process, and start only the coordinators, on empty data directories and with "
+                            + CoordinatorSettings.AWAIT_RESTORE_OPTION);
         }
         return new AdminResult.Restored(state.getClusterId());
     }

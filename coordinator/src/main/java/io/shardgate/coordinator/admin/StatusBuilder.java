@@ -125,7 +125,10 @@ public final class StatusBuilder {
         List<String> problems = new ArrayList<>(restore.listProblems());
         problems.addAll(certificates.listProblems(context.getWallClockMillis()));
         if (!state.isInitialized()) {
-            problems.add(state.isAwaitingRestore() ? RecoveryCommands.AWAITED_RESTORE_PROBLEM : "the cluster is not initialized");
+            problems.add(
+                    state.isAwaitingRestore()
+                            ? RecoveryCommands.AWAITED_RESTORE_PROBLEM
+                            : "the cluster is not initialized");
         }
         for (Group group : state.getGroups().values()) {
             if (state.isInitialized() && !ReportedHealth.isHealthy(group)) {

@@ -17,8 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Copies of the log's last partial block. The next batch rewrites that block, and a device that loses power meanwhile may damage
@@ -149,7 +147,8 @@ final class BlockBackups implements AutoCloseable {
                 return;
             }
         }
-        io.restoreBlock(segment.path(), buffer.clear().put(block).put(0, backup.bytes()).flip(), backup.offset());
+        io.restoreBlock(
+                segment.path(), buffer.clear().put(block).put(0, backup.bytes()).flip(), backup.offset());
     }
 
     /** Returns the end of the last valid payload. No checksum covers the padding after it. */

@@ -1,8 +1,8 @@
 package io.shardgate.disk.log;
 
-import java.nio.file.Files;
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -15,10 +15,9 @@ public record LogRange(long firstIndex, long lastIndex, boolean hasBlockBackups)
     /** Changes no file. Throws a CorruptionException for each log that a start refuses. */
     public static LogRange inspectDirectory(Path directory) throws IOException {
         List<Path> paths = DurableFiles.isPresent(directory) ? DurableFiles.listDirectory(directory) : List.of();
-        LogIndex index = LogRecovery.inspectLog(
-                paths.stream()
-                        .filter(path -> path.toString().endsWith(SegmentPool.SEGMENT_SUFFIX))
-                        .toList());
+        LogIndex index = LogRecovery.inspectLog(paths.stream()
+                .filter(path -> path.toString().endsWith(SegmentPool.SEGMENT_SUFFIX))
+                .toList());
         Path backupFile = directory.resolve(BlockBackups.FILE_NAME);
         return new LogRange(
                 index.getFirstIndex(),

@@ -1,11 +1,11 @@
 package io.shardgate.disk.log;
 
-import java.nio.file.Files;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -109,8 +109,9 @@ final class LogRecovery {
             throw new CorruptionException("the log segments after segment=" + lastSegment.path() + " are missing");
         } else if (incompleteCount > 1) {
             SegmentScan tail = scans.get(getTailIndex(scans));
-            throw new CorruptionException("the records of segment=" + tail.segment().path() + " end at offset="
-                    + tail.endOffset() + ", before the end of a synced batch");
+            throw new CorruptionException(
+                    "the records of segment=" + tail.segment().path() + " end at offset=" + tail.endOffset()
+                            + ", before the end of a synced batch");
         }
     }
 
@@ -155,8 +156,7 @@ final class LogRecovery {
      * Returns whether {@code path} directly follows a used segment, and does not continue its records. A recycled file
      * still holds older records, so only the record number tells.
      */
-    private static boolean isUnusedSpare(SegmentIo io, Path path, SegmentScan previous)
-            throws IOException {
+    private static boolean isUnusedSpare(SegmentIo io, Path path, SegmentScan previous) throws IOException {
         Integer firstRecordNumber = previous.firstRecordNumber();
         if (firstRecordNumber == null
                 || !SegmentPool.hasNumber(path, previous.segment().number() + 1)) {

@@ -1,7 +1,5 @@
 package io.shardgate.disk.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The system calls on segment files, always in whole blocks. Tests override them to inject failures. */
 class SegmentIo {

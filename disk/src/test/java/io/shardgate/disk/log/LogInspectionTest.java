@@ -94,7 +94,11 @@ class LogInspectionTest extends LogTestBase {
     }
 
     private void assertRefused(String expectedMessage) {
-        assertThatThrownBy(this::inspectLog).isInstanceOf(CorruptionException.class).hasMessageContaining(expectedMessage);
-        assertThatThrownBy(fixture::openLog).isInstanceOf(CorruptionException.class).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(this::inspectLog)
+                .isInstanceOf(CorruptionException.class)
+                .hasMessageContaining(expectedMessage);
+        assertThatThrownBy(fixture::openLog)
+                .isInstanceOf(CorruptionException.class)
+                .hasMessageContaining(expectedMessage);
     }
 }

@@ -65,7 +65,7 @@ public final class CoordinatorHost extends Host {
                 settings.moveHistorySize(),
                 maxHeartbeatsPerSecond,
                 settings.placement(),
- awaitsRestore);
+                awaitsRestore);
     }
 
     @Override
