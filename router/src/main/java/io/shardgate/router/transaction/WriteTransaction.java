@@ -3,7 +3,9 @@ package io.shardgate.router.transaction;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.shardgate.protocol.ErrorCode;
 import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
@@ -15,6 +17,7 @@ import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.CallResult.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,6 +27,8 @@ import java.util.function.Consumer;
  */
 final class WriteTransaction {
     private static final byte[] COMMIT_PREFIX = "*1\r\n".getBytes(US_ASCII);
+    private static final byte[] ERASED_REPLY_ERROR =
+            RespWriter.encodeError("TIMEOUT the transaction has committed, but ERASETAG has erased its reply");
 
     private final Attempts attempts;
     private final TransactionPlan plan;
@@ -45,9 +50,21 @@ final class WriteTransaction {
             decideAttempt(outcome.attempt(), outcome.votes());
         } else if (CommitCommands.isRetryError(failure.reply())) {
             attempts.scheduleRetry(failure.reply(), this::startAttempt);
+        } else if (attempts.request.requestId() != null && ErrorCode.findCode(failure.reply()) == ErrorCode.TOO_LARGE) {
+            storeRefusal(outcome.attempt(), failure.reply());
         } else {
             failUnlessDuplicate(outcome.attempt(), new CallResult(failure.status(), failure.reply(), NO_SEQUENCE));
         }
+    }
+
+    /** The client takes {@code error} for the result of every attempt, so the home stores it, unless another attempt has stored a result. */
+    private void storeRefusal(Attempt attempt, byte[] error) {
+        CommitDecision decision = new CommitDecision(attempt.homeKey(), List.of());
+        sendDecide(
+                attempt,
+                decision,
+                Collections.nCopies(plan.parts().size() - 1, error),
+                result -> handleDecideResult(attempt.attemptId(), decision, List.of(), result));
     }
 
     /** The retry of a finished transaction gets its stored reply, even if a participant is out of space or down. */
@@ -93,6 +110,11 @@ final class WriteTransaction {
         if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
             attempts.resolver.applyDecision(attemptId, decision, () -> {});
             reply = Arrays.copyOfRange(reply, COMMIT_PREFIX.length, reply.length);
+            if (reply[0] == '-') {
+                // An erasure has replaced the stored reply with an error that means "not executed".
+                callback.accept(new CallResult(Status.TIMEOUT, ERASED_REPLY_ERROR, NO_SEQUENCE));
+                return;
+            }
         } else if (result.status() != Status.TIMEOUT) {
             // After an unknown outcome, the participants report their intents instead.
             decision.participants()
