@@ -125,7 +125,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
             byte[] requestId = call.request().requestId();
             if (requestId == null) {
                 checkRead(host, call, reply);
-            } else if (!isRequestIdRefusal(reply.reply())) {
+            } else if (!isRequestIdRefusal(reply.reply()) && !isLateCancellation(call.request(), reply)) {
                 checkWrite(host, history, new String(requestId, ISO_8859_1), call.request(), reply);
             }
             history.shownSequence = Math.max(history.shownSequence, reply.sequence());
@@ -150,6 +150,12 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
             throw new InvariantViolation("SingleAnswerPerRequest", formatValue(envelope));
         }
         return call;
+    }
+
+    /** The cancellation of an ID that has run logs nothing, and replies the node's current sequence. */
+    private static boolean isLateCancellation(DataRequest request, DataReply reply) {
+        return CommandTable.findType(request.arguments()[0]) == CommandType.CANCELREQUEST
+                && new String(reply.reply(), ISO_8859_1).equals(":0\r\n");
     }
 
     private static boolean isRequestIdRefusal(byte[] reply) {

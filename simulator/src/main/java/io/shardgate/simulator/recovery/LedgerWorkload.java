@@ -73,7 +73,7 @@ final class LedgerWorkload {
         }
 
         boolean isInToken() {
-            return getEntry() == version || FoldedSequences.isFolded(getEntry());
+            return !token.equals(SessionToken.NEW);
         }
 
         /** The reply to a request that the router had to repeat adds a folded entry. */

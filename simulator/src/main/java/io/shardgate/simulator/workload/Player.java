@@ -36,6 +36,10 @@ public final class Player {
     private final PoolTable.Pool pool;
     private final int slot;
     private final List<Write> writes = new ArrayList<>();
+
+    /** For each write of a saved game, the writes that were confirmed before it was created. */
+    private final Map<Integer, BitSet> earlierWritesBySave = new TreeMap<>();
+
     private final BitSet confirmedWrites = new BitSet();
     private final TreeMap<Integer, BitSet> observedStatesBySize = new TreeMap<>();
 
@@ -72,6 +76,9 @@ public final class Player {
     Write createWrite(Write.Kind kind, int amount) {
         Write write = new Write(this, writes.size(), kind, amount);
         writes.add(write);
+        if (kind == Write.Kind.REPLACE_BAG) {
+            earlierWritesBySave.put(write.number, copyConfirmedWrites());
+        }
         return write;
     }
 
@@ -152,6 +159,19 @@ public final class Player {
                     this + " has profile=" + profile + ", inventory=" + inventory + ", bag=" + bag + ", savedGame="
                             + savedGame);
         }
+    }
+
+    /** Checks that none of {@code requiredWrites} has replaced {@code savedGame}. */
+    void checkSavedGame(Reply savedGame, BitSet requiredWrites) {
+        int number = savedGame.isNull()
+                ? -1
+                : Integer.parseInt(savedGame.getText().split(" ", 2)[0].substring(1));
+        earlierWritesBySave.forEach((laterNumber, earlierWrites) -> {
+            if (requiredWrites.get(laterNumber) && (number < 0 || earlierWrites.get(number))) {
+                throw new InvariantViolation(
+                        "TokenRead", "the saved game of " + this + " precedes write " + laterNumber);
+            }
+        });
     }
 
     void checkAppliedOnce(Write write, String count) {

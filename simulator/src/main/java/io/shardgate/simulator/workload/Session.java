@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /** A token, and the writes that every read with it must reflect (P2, P5). It runs one request at a time. */
 public final class Session {
-    /** {@code requestId} is empty for a read. */
+    /** {@code requestId} is empty for a read or a cancellation. */
     private record Request(Player player, boolean isFresh, String requestId, List<String> command) {}
 
     private final Players players;
@@ -73,6 +73,66 @@ public final class Session {
         });
     }
 
+    /** Reads the saved games of {@code readPlayers}, whose slots may differ, with one {@code MGET}. */
+    void sendMultiSlotRead(RouterHost router, List<Player> readPlayers, Consumer<Reply> callback) {
+        List<String> command = new ArrayList<>(List.of("MGET"));
+        Map<Player, Map<Player, BitSet>> earlierWritesByPlayer = new LinkedHashMap<>();
+        for (Player player : readPlayers) {
+            command.add(player.savedGameKey);
+            earlierWritesByPlayer.put(player, copyWritesBeforeFirstUse(player));
+        }
+        sendCommand(router, new Request(readPlayers.getFirst(), false, "", command), reply -> {
+            if (!reply.isError()) {
+                for (int index = 0; index < readPlayers.size(); index++) {
+                    Player player = readPlayers.get(index);
+                    player.checkSavedGame(reply.getElement(index), requiredWrites.getOrDefault(player, new BitSet()));
+                }
+                earlierWritesByPlayer.forEach(this::recordShardUse);
+            } else if (!isMultiplexed || !reply.hasErrorPrefix("CROSSSLOT")) {
+                Commands.checkError(reply);
+            }
+            callback.accept(reply);
+        });
+    }
+
+    /** Reads the stored reply of {@code request}, which a session has got before. */
+    void sendReplyRead(RouterHost router, SessionWrite request, Consumer<Reply> callback) {
+        Player player = request.write.player;
+        Map<Player, BitSet> earlierWrites = copyWritesBeforeFirstUse(player);
+        List<String> command = List.of("GETREPLY", player.profileKey, request.requestId);
+        sendCommand(router, new Request(player, false, "", command), reply -> {
+            if (reply.isError()) {
+                Commands.checkError(reply);
+            } else {
+                if (!reply.isNull() || players.getWallClockMillis() < request.expiryMillis) {
+                    request.checkSameReply(reply.isNull() ? reply : reply.getElement(0));
+                }
+                recordShardUse(player, earlierWrites);
+            }
+            callback.accept(reply);
+        });
+    }
+
+    /** Cancels {@code request}, whose reply a session has got before. The next read of a shard that this session has not used must still be fresh. */
+    void sendCancellation(RouterHost router, SessionWrite request, Consumer<Reply> callback) {
+        Write write = request.write;
+        List<String> command = List.of("CANCELREQUEST", write.player.profileKey, request.requestId);
+        sendCommand(router, new Request(write.player, false, "", command), reply -> {
+            if (reply.isError()) {
+                checkWriteError(request, reply);
+            } else if (!reply.getText().equals("0")) {
+                throw new InvariantViolation("RetryGetsFirstReply", write + " has run, and was cancelled: " + reply);
+            } else if (requiredWrites.containsKey(write.player) && !write.hasFailedGuard) {
+                getRequiredWrites(write.player).set(write.number);
+            }
+            callback.accept(reply);
+        });
+    }
+
+    private Map<Player, BitSet> copyWritesBeforeFirstUse(Player player) {
+        return requiredWrites.containsKey(player) ? Map.of() : players.copyConfirmedWrites(player.shardId);
+    }
+
     /** Sends one attempt of a write, checks the reply, and passes it to {@code callback}. */
     public void sendWrite(RouterHost router, SessionWrite request, Consumer<Reply> callback) {
         Write write = request.write;
@@ -118,14 +178,19 @@ public final class Session {
         });
     }
 
-    private Outcome checkWriteReply(SessionWrite request, Reply reply) {
+    private Outcome checkWriteError(SessionWrite request, Reply reply) {
         if (reply.hasErrorPrefix("REQIDEXPIRED")) {
             if (players.getWallClockMillis() < request.expiryMillis) {
                 throw new InvariantViolation("RequestIdRetention", request.write + " got " + reply);
             }
             return Outcome.UNKNOWN;
-        } else if (reply.isError()) {
-            return Commands.checkError(reply);
+        }
+        return Commands.checkError(reply);
+    }
+
+    private Outcome checkWriteReply(SessionWrite request, Reply reply) {
+        if (reply.isError()) {
+            return checkWriteError(request, reply);
         }
         request.checkSameReply(reply);
         recordShardUse(request.write.player, request.earlierWrites);

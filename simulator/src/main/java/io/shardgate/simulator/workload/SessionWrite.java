@@ -24,6 +24,10 @@ public final class SessionWrite {
         this.earlierWrites = earlierWrites;
     }
 
+    boolean hasReply() {
+        return firstReply != null;
+    }
+
     void checkSameReply(Reply reply) {
         if (firstReply == null) {
             firstReply = reply;

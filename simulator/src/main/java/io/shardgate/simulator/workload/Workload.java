@@ -144,14 +144,35 @@ public final class Workload {
         if (!idleSessions.isEmpty() && random.nextBoolean(0.05)) {
             Session other = random.chooseElement(idleSessions);
             session.sendMerge(chooseRouter(), other, reply -> endSessionOperation(session, player, "merge", reply));
-        } else if (!sentWrites.isEmpty() && random.nextBoolean(0.1)) {
+        } else if (!sentWrites.isEmpty() && random.nextBoolean(0.17)) {
             int age = (int) random.nextLogUniform(1, sentWrites.size());
-            sendWrite(session, sentWrites.get(sentWrites.size() - age), "duplicate");
+            repeatWrite(session, sentWrites.get(sentWrites.size() - age));
         } else if (random.nextBoolean(writeProbability)) {
             sentWrites.add(createWrite(player));
             sendWrite(session, sentWrites.getLast(), "write");
+        } else if (random.nextBoolean(0.15)) {
+            Player other = random.chooseElement(
+                    random.nextBoolean(0.7) ? players.getShardPlayers(player.shardId) : players.getAllPlayers());
+            session.sendMultiSlotRead(
+                    chooseRouter(),
+                    List.of(other, player),
+                    reply -> endSessionOperation(session, player, "multiSlotRead", reply));
         } else {
             sendRead(session, player);
+        }
+    }
+
+    /** Sends {@code request} again, or asks for its outcome. */
+    private void repeatWrite(Session session, SessionWrite request) {
+        Player player = request.write.player;
+        switch (request.hasReply() ? random.nextInt(5) : -1) {
+            case 0 ->
+                session.sendCancellation(
+                        chooseRouter(), request, reply -> endSessionOperation(session, player, "cancellation", reply));
+            case 1 ->
+                session.sendReplyRead(
+                        chooseRouter(), request, reply -> endSessionOperation(session, player, "replyRead", reply));
+            default -> sendWrite(session, request, "duplicate");
         }
     }
 
