@@ -25,6 +25,8 @@ export interface ConnectionListener {
 /** A multiplexed connection to one router. Every call that it accepts ends with a reply or with DISCONNECTED. */
 export class Connection {
   isReady = false;
+  /** It takes no further call, and closes after its last reply, so that no outcome becomes unknown. */
+  isDraining = false;
   readonly pendingCalls = new Map<number, Call>();
 
   private readonly socket: net.Socket;
@@ -67,7 +69,7 @@ export class Connection {
   }
 
   canSendCall(): boolean {
-    return this.isReady && !this.socket.writableNeedDrain;
+    return this.isReady && !this.isDraining && !this.socket.writableNeedDrain;
   }
 
   /** Returns whether every reply for a router timeout was a refusal, and the last one is recent. */
@@ -105,6 +107,7 @@ export class Connection {
   /** Called once in each timer interval. */
   checkTimeout(): void {
     const { routerTimeoutMillis } = this.listener.settings;
+    if (this.isDraining && this.pendingCalls.size === 0) this.closeSocket("the router refused every call");
     this.silentMillis = this.isReady && this.pendingCalls.size === 0 ? 0 : this.silentMillis + TIMER_INTERVAL_MILLIS;
     if (this.silentMillis > routerTimeoutMillis)
       this.closeSocket(`no reply within routerTimeoutMillis=${routerTimeoutMillis}`);

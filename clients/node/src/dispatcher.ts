@@ -157,13 +157,8 @@ export class Dispatcher implements CallContext, ConnectionListener {
 
   private runTimer(): void {
     const nowMillis = performance.now();
-    for (const connection of this.connections) {
-      connection.checkTimeout();
-      const hasSpareRouter = this.settings.routers.length > this.settings.connectionCount;
-      if (hasSpareRouter && connection.isRefusing(nowMillis) && connection.pendingCalls.size === 0) {
-        connection.closeSocket("the router refused every call");
-      }
-    }
+    this.drainRefusingConnection(nowMillis);
+    for (const connection of this.connections) connection.checkTimeout();
     if (nowMillis >= this.nextConnectionMillis) this.openConnections();
     if (this.startup && nowMillis >= this.startup.deadlineMillis) {
       const [passwordError] = this.passwordErrorsByRouter.values();
@@ -178,8 +173,18 @@ export class Dispatcher implements CallContext, ConnectionListener {
     }
   }
 
+  /** Under load, a connection always has pending calls. One drains at a time, since all refuse during an outage. */
+  private drainRefusingConnection(nowMillis: number): void {
+    const connections = [...this.connections];
+    const hasSpareRouter = this.settings.routers.length > this.settings.connectionCount;
+    if (!hasSpareRouter || connections.some((connection) => connection.isDraining)) return;
+    const refusing = connections.find((connection) => connection.isRefusing(nowMillis));
+    if (refusing) refusing.isDraining = true;
+  }
+
   private openConnections(): void {
-    for (const router of this.unusedRouters.splice(0, this.settings.connectionCount - this.connections.size)) {
+    const activeCount = [...this.connections].filter((connection) => !connection.isDraining).length;
+    for (const router of this.unusedRouters.splice(0, this.settings.connectionCount - activeCount)) {
       this.connections.add(new Connection(router, this));
     }
   }

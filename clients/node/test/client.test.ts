@@ -40,6 +40,25 @@ test("a write leaves a silent router with its request ID", async (context) => {
   await assert.rejects(result, { name: "OutcomeUnknownError", errorCode: "CLOSED", requestId });
 });
 
+test("a refusing router is left although it always has a pending call", { timeout: 30_000 }, async (context) => {
+  const routers = [await startFakeRouter(context), await startFakeRouter(context)];
+  const client = await connectClient(context, {
+    routers: routers.map((router) => router.address),
+    connectionCount: 1,
+    routerTimeoutMillis: 2000,
+  });
+  const session = client.createSession();
+  session.executeCommand(commands.setValue("a", "unanswered")).catch(() => {});
+  const firstCalls = routers.map(async (router) => ({ router, call: await router.receiveCall() }));
+  const { router: isolated } = await Promise.race(firstCalls);
+  session.executeCommand(commands.setValue("a", "refused")).catch(() => {});
+  (async () => {
+    for (;;) isolated.sendText(`*3\r\n:${(await isolated.receiveCall())[0]}\r\n:-1\r\n-TRYAGAIN no primary\r\n`);
+  })();
+  const arrivals = await Promise.all(firstCalls);
+  assert.deepEqual(arrivals.map(({ call }) => call.at(-1)).sort(), ["refused", "unanswered"]);
+});
+
 test("calls end at the in-flight limit, at their deadline and after close", async (context) => {
   const router = await startFakeRouter(context);
   const client = await connectClient(context, { routers: [router.address], maxInFlightCount: 1 });

@@ -35,6 +35,8 @@ class Connection(asyncio.Protocol):
     def __init__(self, router: str, listener: ConnectionListener) -> None:
         self.router = router
         self.is_ready = False
+        # It takes no further call, and closes after its last reply, so that no outcome becomes unknown.
+        self.is_draining = False
         self.pending_calls: dict[int, Call] = {}
         self._listener = listener
         self._settings = listener.settings
@@ -54,7 +56,7 @@ class Connection(asyncio.Protocol):
         self._open_task = asyncio.create_task(self._open_socket())
 
     def can_send_call(self) -> bool:
-        return self.is_ready and self._is_writable
+        return self.is_ready and self._is_writable and not self.is_draining
 
     def is_refusing(self, now: float) -> bool:
         """Returns whether every reply for a router timeout was a refusal, and the last one is recent."""
@@ -80,6 +82,8 @@ class Connection(asyncio.Protocol):
     def check_timeout(self) -> None:
         """Called once in each timer interval."""
         is_idle = self.is_ready and not self.pending_calls
+        if is_idle and self.is_draining:
+            self.close_socket("the router refused every call")
         self._silent_seconds = 0 if is_idle else self._silent_seconds + TIMER_INTERVAL_SECONDS
         if self._silent_seconds > self._settings.router_timeout_seconds:
             self.close_socket(f"no reply within router_timeout_seconds={self._settings.router_timeout_seconds}")

@@ -145,13 +145,12 @@ class Dispatcher(CallContext):
     def _run_timer(self) -> None:
         self._timer = self.loop.call_later(TIMER_INTERVAL_SECONDS, self._run_timer)
         now = time.monotonic()
-        has_spare_router = len(self.settings.routers) > self.settings.connection_count
+        self._drain_refusing_connection(now)
         for connection in self._connections.copy():
             connection.check_timeout()
-            if has_spare_router and connection.is_refusing(now) and not connection.pending_calls:
-                connection.close_socket("the router refused every call")
         if now >= self._next_connection_time:
-            while self._unused_routers and len(self._connections) < self.settings.connection_count:
+            active_count = sum(not connection.is_draining for connection in self._connections)
+            for _ in range(min(len(self._unused_routers), self.settings.connection_count - active_count)):
                 self._connections.append(Connection(self._unused_routers.popleft(), self))
         for call in list(takewhile(lambda call: call.deadline <= now, self.unfinished_calls)):
             self._unsent_calls.pop(call, None)
@@ -159,6 +158,16 @@ class Dispatcher(CallContext):
                 call.fail_call(f"TIMEOUT no reply within call_timeout_seconds={self.settings.call_timeout_seconds}")
             else:
                 call.fail_call(call.last_error_text or self._format_unavailable_error())
+
+    def _drain_refusing_connection(self, now: float) -> None:
+        """Under load, a connection always has pending calls. One drains at a time, since all refuse during an outage."""
+        has_spare_router = len(self.settings.routers) > self.settings.connection_count
+        if not has_spare_router or any(connection.is_draining for connection in self._connections):
+            return
+        for connection in self._connections:
+            if connection.is_refusing(now):
+                connection.is_draining = True
+                return
 
     def _format_unavailable_error(self) -> str:
         return (

@@ -47,6 +47,24 @@ class ClientTest(FakeRouterTestCase):
             await result
         self.assertEqual(request_ids, {failure.exception.request_id})
 
+    async def test_a_refusing_router_is_left_although_it_always_has_a_pending_call(self) -> None:
+        routers = [await self.start_router(), await self.start_router()]
+        session = (await self.connect_client(*routers, connection_count=1, router_timeout_seconds=2)).create_session()
+        isolated, healthy = routers if hasattr(routers[0], "writer") else reversed(routers)
+
+        async def refuse_calls() -> None:
+            while True:
+                call_id = (await isolated.receive_call())[0]
+                isolated.writer.write(f"*3\r\n:{call_id}\r\n:-1\r\n-TRYAGAIN no primary\r\n".encode())
+
+        tasks: list[asyncio.Task[object]] = [asyncio.create_task(session.execute_command(WRITE))]
+        await isolated.receive_call()
+        tasks += [asyncio.create_task(session.execute_command(commands.set_value("a", "refused")))]
+        tasks += [asyncio.create_task(refuse_calls())]
+        self.assertEqual((await asyncio.wait_for(healthy.receive_call(), 30))[-1], "refused")
+        for task in tasks:
+            task.cancel()
+
     async def test_calls_end_at_the_in_flight_limit_and_at_their_deadline(self) -> None:
         router = await self.start_router()
         session = (await self.connect_client(router, max_in_flight_count=1)).create_session()
