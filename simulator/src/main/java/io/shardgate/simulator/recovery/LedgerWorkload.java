@@ -76,7 +76,7 @@ final class LedgerWorkload {
             return !token.equals(SessionToken.NEW);
         }
 
-        /** The reply to a request that the router had to repeat adds a folded entry. */
+        /** The reply to a request that the router had to repeat adds a folded entry, and so does a merge. */
         long getEntry() {
             return token.equals(SessionToken.NEW)
                     ? SessionToken.NO_SEQUENCE
@@ -272,7 +272,13 @@ final class LedgerWorkload {
 
     private void recordWrite(Write write, Reply reply) {
         if (!reply.isError()) {
-            write.token = reply.getElement(0).getText();
+            SessionToken token =
+                    SessionToken.parseToken(reply.getElement(0).getText().getBytes(UTF_8));
+            // A merge with a branch that has not used the shard must keep the evidence of the write.
+            write.token = (random.nextBoolean(0.1)
+                            ? token.mergeWith(SessionToken.createEmpty(token.getClusterId()))
+                            : token)
+                    .toString();
             write.version = getVersion(reply);
             // Only shards without a common slot, such as siblings, may use the same version.
             int shardId = players.findSmallestShardId(write.player);

@@ -166,9 +166,15 @@ public final class Workload {
     private void repeatWrite(Session session, SessionWrite request) {
         Player player = request.write.player;
         switch (request.hasReply() ? random.nextInt(5) : -1) {
-            case 0 ->
-                session.sendCancellation(
-                        chooseRouter(), request, reply -> endSessionOperation(session, player, "cancellation", reply));
+            case 0 -> {
+                // A router that reaches only a deposed primary gets both answers from it.
+                RouterHost router = chooseRouter();
+                session.sendCancellation(router, request, cancellation -> {
+                    countReply("cancellation", cancellation);
+                    session.sendRead(
+                            router, player, false, false, reply -> endSessionOperation(session, player, "read", reply));
+                });
+            }
             case 1 ->
                 session.sendReplyRead(
                         chooseRouter(), request, reply -> endSessionOperation(session, player, "replyRead", reply));
