@@ -14,7 +14,8 @@
 - In `CALL`, the router pushes the call's own shard as a participant, which restores the entry in the libraries of 0.3.0. A folded `new-sequence` would stay folded in them for good.
 - A retried trade records its participants, after a fresh read of the home. Folding the home instead needs a reply without a sequence, and a sequential client would then keep an entry from before the trade.
 
-The libraries of 0.3.0 still erase an entry after an error of the router itself, such as a syntax error.
+An independent model tester of the libraries showed the same loss after an error of the router itself. The router now pushes the shard after those too, or returns the call's own entry if it
+cannot parse the command. The libraries of 0.3.0 still erase a folded entry after such a syntax error, because the router does not know its shard.
 
 **Cost.** Merged tokens are longer. More sessions get one `BADTOKEN` from a recovery that lost none of their writes. A duplicate without an entry folds the session's
 other entries, and so does, in `CALL`, a duplicate or an error on a folded one. A retried trade takes one more round trip.

@@ -44,6 +44,8 @@ class Transaction:
 
     def require_field(self, key: Name, field: Name, comparison: Comparison, value: int | str | bytes) -> Self:
         """An int compares integers, and reads a missing field as 0. With str or bytes, EQ and NE compare bytes."""
+        if isinstance(value, float):
+            raise TypeError(f"{value=} is a float, expected int, str or bytes")
         prefix = "INT" if isinstance(value, int) and comparison in ("EQ", "NE") else ""
         return self._add_guard("REQUIRE", key, field, prefix + comparison, value)
 

@@ -185,5 +185,6 @@ class ClientTest(FakeRouterTestCase):
         self.assertRaisesRegex(TypeError, "type=NoneType", commands.set_value, "a", None)
         self.assertRaisesRegex(ValueError, "hash tag", commands.scan_keys, "*{p1}", 0, 10)
         self.assertRaisesRegex(ValueError, "1 to 128 bytes", WRITE.with_request_id, "")
+        self.assertRaisesRegex(TypeError, "value=5.0 is a float", Transaction().require_field, "a", "level", "NE", 5.0)
         self.assertRaisesRegex(ValueError, "at least one step", Transaction().build_command)
         self.assertRaisesRegex(ValueError, "request_id=id", Transaction().add_command, WRITE.with_request_id("id"))

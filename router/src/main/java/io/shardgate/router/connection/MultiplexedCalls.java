@@ -224,7 +224,7 @@ final class MultiplexedCalls {
             }
             return;
         } catch (CommandException error) {
-            writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(error.getMessage()));
+            writeReply(callId, findUnchangedEntry(arrival), RespWriter.encodeError(error.getMessage()));
             return;
         }
         if (isClosed && !request.command().isWrite()) {
@@ -236,6 +236,23 @@ final class MultiplexedCalls {
         }
         countCall(1, arrival.requestBytes());
         router.submitRequest(request, new PendingCall(arrival, request));
+    }
+
+    /**
+     * Returns the entry of a call that is refused as invalid, because a client of 0.3.0 discards its own after such an error without a
+     * sequence. A folded entry cannot be returned to a client that expects to unfold it.
+     */
+    private long findUnchangedEntry(Arrival arrival) {
+        if (arrival.arguments().length <= getCommandIndex()) {
+            return NO_SEQUENCE;
+        }
+        try {
+            long sequence = CallEntries.parseEntries(arrival.arguments()[2], supportsEntries, router.getClusterId())
+                    .sequence();
+            return Math.max(NO_SEQUENCE, supportsTransactions ? FoldedSequences.discardIfFolded(sequence) : sequence);
+        } catch (CommandException _) {
+            return NO_SEQUENCE;
+        }
     }
 
     /** Adds a call to the connection's counts, or with {@code sign} -1 removes it. */
@@ -419,6 +436,7 @@ final class MultiplexedCalls {
     private final class PendingCall implements Consumer<CallResult> {
         private final Arrival arrival;
         private final long callId;
+        private final int shardId;
         private final long tokenSequence;
         private final long requestBytes;
 
@@ -431,6 +449,7 @@ final class MultiplexedCalls {
             this.arrival = arrival;
             this.callId = arrival.callId();
             this.requestBytes = arrival.requestBytes();
+            shardId = request.shardId();
             tokenSequence = request.tokenSequence();
             readsSeveralSlots = !request.command().hasSingleSlot();
             scanCommand = CallCursors.hasScan(request.command()) ? request.command() : null;
@@ -454,24 +473,27 @@ final class MultiplexedCalls {
             boolean dropsEntries =
                     result.dropsOtherEntries(tokenSequence) || (readsSeveralSlots && result.sequence() != NO_SEQUENCE);
             List<CallResult.Participant> participants = result.participants();
-            if (entry == NO_SEQUENCE && (result.isDuplicateResult() || isErrorOnFoldedEntry(result))) {
+            if (entry == NO_SEQUENCE && (result.isDuplicateResult() || isCommandErrorOnEntry(result))) {
                 // A client may discard its entry after a reply without a sequence. As a participant, the shard gets a
                 // folded one.
                 participants = new ArrayList<>(participants);
                 participants.add(new CallResult.Participant(
-                        result.shardId(),
+                        Math.max(shardId, result.shardId()),
                         tokenSequence == NO_SEQUENCE
                                 ? result.committedSequence()
                                 : FoldedSequences.unfoldSequence(tokenSequence)));
                 dropsEntries = true;
+                entry = supportsTransactions ? NO_SEQUENCE : tokenSequence;
             }
             announceParticipants(callId, participants);
             announceShard(result.shardId());
             writeReply(callId, CallSequences.encodeSequence(entry, supportsTransactions && dropsEntries), reply);
         }
 
-        private boolean isErrorOnFoldedEntry(CallResult result) {
-            return result.sequence() != NO_SEQUENCE && result.isError() && FoldedSequences.isFolded(tokenSequence);
+        private boolean isCommandErrorOnEntry(CallResult result) {
+            return tokenSequence != NO_SEQUENCE
+                    && result.isError()
+                    && (result.sequence() != NO_SEQUENCE || result.status() == CallResult.Status.EXECUTED);
         }
     }
 }

@@ -82,6 +82,28 @@ class TokenEntriesTest {
     }
 
     @Test
+    void syntaxErrorReturnsTheEntryOfItsCall() {
+        client.sendCommands("MULTIPLEX TRANSACTIONS");
+
+        assertThat(client.sendCommands("CALL 1 5 0  GET b c")).startsWith("*3\r\n:1\r\n:5\r\n-ERR ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MULTIPLEX TRANSACTIONS, >2 $12 participants *3 $1 1 $1 0 $1 5 *3 :1 :-2 -TOOLARGE",
+        "MULTIPLEX, *3 :1 :5 -TOOLARGE"
+    })
+    void refusedTransactionKeepsTheEntryOfItsCall(String handshake, String expectedOutput) {
+        client.sendCommands(handshake);
+        StringBuilder call = new StringBuilder("CALL 1 5 0  TXN 2 GET b");
+        for (int index = 0; index < Limits.MAX_TXN_SLOTS; index++) {
+            call.append(" 2 GET key").append(index);
+        }
+
+        assertThat(client.sendCommands(call.toString()).replace("\r\n", " ")).startsWith(expectedOutput);
+    }
+
+    @Test
     void mergeOfTooManyTokensIsRefused() {
         String command = "TOKENMERGE" + " NEW".repeat(Limits.MAX_MERGED_TOKEN_COUNT);
 
