@@ -1,0 +1,41 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ErasedReplyOnFormerPrimaryTest {
+    private final Scenario scenario = new Scenario(1, 1);
+
+    @Test
+    @ExpectedFailure("the replies to a repetition after the erasure")
+    void formerPrimaryDoesNotReturnAnErasedReply() {
+        List<String> write = List.of("SESSION", "NEW", "REQID", "move", "GETSET", "{ann}:address", "second");
+        scenario.runCommand("SET", "{ann}:address", "first");
+        assertThat(scenario.runCommand(write.toArray(String[]::new)).getElement(1))
+                .hasToString("first");
+        scenario.runForMillis(1_000);
+        StorageHost formerPrimary = scenario.getPrimary(0);
+        RouterHost isolatedRouter = scenario.cluster.getRouters().getLast();
+        Set<Host> isolatedHosts = Set.of(formerPrimary, isolatedRouter);
+        var _ = scenario.network.holdMessages(
+                envelope -> isolatedHosts.contains(envelope.sender()) != isolatedHosts.contains(envelope.receiver()));
+        scenario.awaitFailover(formerPrimary);
+        assertThat(scenario.runCommand("ERASETAG", "ann")).hasToString("1");
+
+        List<Reply> replies = new ArrayList<>();
+        RouterConnection.sendSingleCommand(isolatedRouter, write, replies::add);
+        scenario.runForMillis(5_000);
+
+        assertThat(replies).as("the replies to a repetition after the erasure").allMatch(Reply::isError);
+    }
+}
