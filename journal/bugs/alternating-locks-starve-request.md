@@ -13,7 +13,7 @@ A lock whose intent is overdue has no reservations; otherwise a down home would 
 A read of several keys reserves too. Only a primary can do that, so a follower refuses it at its second wait.
 
 The first version let a read reserve only once a later lock had blocked it, and ended a reservation when the node refused its waiter after 300 ms. Beside the trades of a router at 100 ms, real processes then answered 4 reads in 15 s.
-A reservation now begins with the first wait, and lasts as long as its lock.
+A reservation now begins with the first wait, and lasts as long as its lock. That case then had 37 reads, in one run on a busy machine.
 
 **Cost.** While such a request waits, trades on other keys of its slot wait too, for one resolution or until the intent is overdue. Reserving only its keys would need a set of them for each waiter, and special cases for `ERASETAG` and `SCAN`.
 
