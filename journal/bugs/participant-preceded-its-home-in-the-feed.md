@@ -11,7 +11,8 @@ Positions now end in `:m`. One without that is of 0.3.0, and the rest of its poi
 
 The first attempt reworded the manual, which only weakened the promise. Giving the advanced lines the position of the waiting shard was rejected: a consumer that resumes often might never progress.
 
-**Cost.** A home's segments may be read twice, and a resumption reads up to one point again. The commands of 0.3.0 refuse the new positions. If the home's group was down at a point, its part is not archived yet,
-and the participant's line still comes first.
+**Cost.** A home's segments may be read twice, and a resumption reads up to one point again. The commands of 0.3.0 refuse the new positions.
+
+**Open.** If the home's group was down at a point, its part is not archived yet, and the participant's line still comes first.
 
 **Test.** `PointMergerTest`.
