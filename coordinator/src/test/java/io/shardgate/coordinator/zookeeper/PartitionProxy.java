@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,15 +35,6 @@ final class PartitionProxy implements Closeable {
 
     void endPartition() {
         isInterrupted = new AtomicBoolean();
-    }
-
-    /** Closes the open connections, and keeps accepting new ones. */
-    void resetConnections() throws IOException {
-        for (Closeable socket : List.copyOf(sockets)) {
-            if (socket instanceof Socket) {
-                socket.close();
-            }
-        }
     }
 
     @Override
