@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LargeHashMemoryUsageTest {
-    private static final int STORED_FIELD_COUNT = 20_000;
+    /** Its encoding has the same length as that of the limit. */
+    private static final int STORED_FIELD_COUNT = 1 << 16;
 
     private final InMemoryShard shard = new InMemoryShard();
 

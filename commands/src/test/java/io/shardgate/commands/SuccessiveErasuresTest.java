@@ -29,7 +29,9 @@ class SuccessiveErasuresTest {
         shard.expireRequestIds();
 
         assertThat(hasEmail()).isFalse();
-        assertThat(shard.rows.get(PURGE_KEY)).as("the purge request after the stored reply has expired").isNotEqualTo(formerRequest);
+        assertThat(shard.rows.get(PURGE_KEY))
+                .as("the purge request after the stored reply has expired")
+                .isNotEqualTo(formerRequest);
     }
 
     private boolean hasEmail() {

@@ -23,7 +23,8 @@ class ApplyLagAlertTest {
     @Test
     @ExpectedFailure("the active lag alerts")
     void followerThatApplies15SecondsLateActivatesAnAlert() throws IOException {
-        List<MatchResult> rules = LAG_RULE.matcher(Files.readString(RULES_FILE)).results().toList();
+        List<MatchResult> rules =
+                LAG_RULE.matcher(Files.readString(RULES_FILE)).results().toList();
         assertThat(rules).isNotEmpty();
         scenario.getAsyncFollower(0).injectLag(15 * Durations.SECOND, 0, 0);
 
@@ -33,7 +34,9 @@ class ApplyLagAlertTest {
         }
 
         assertThat(scenario.fetchGroup(0).problem()).contains("behind in applying");
-        assertThat(rules.stream().filter(this::isActive).map(MatchResult::group)).as("the active lag alerts").isNotEmpty();
+        assertThat(rules.stream().filter(this::isActive).map(MatchResult::group))
+                .as("the active lag alerts")
+                .isNotEmpty();
     }
 
     private boolean isActive(MatchResult rule) {

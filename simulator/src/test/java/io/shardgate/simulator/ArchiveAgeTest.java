@@ -21,23 +21,31 @@ class ArchiveAgeTest {
 
     private final Scenario scenario = new Scenario(1, 1);
     private final SimulatedArchive store = scenario.cluster.getArchive();
-    private final ClusterArchive archive = new ClusterArchive(store, scenario.cluster.fetchStatus().clusterId());
+    private final ClusterArchive archive =
+            new ClusterArchive(store, scenario.cluster.fetchStatus().clusterId());
 
     /** Expired objects are deleted at intervals of half this retention. */
     @Test
     @ExpectedFailure("the objects with erased bytes after the retention and the next deletion")
     void erasedValueLeavesTheArchiveWithTheRetention() {
-        String value = new Random(1).ints(20_000, '!', '~').mapToObj(Character::toString).collect(Collectors.joining());
+        String value = new Random(1)
+                .ints(20_000, '!', '~')
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
         assertThat(scenario.runCommand("SET", "{ann}:photo", value)).hasToString("OK");
         startBackup();
         scenario.runForMillis(2_000);
-        List<String> names = store.getObjects().keySet().stream().filter(name -> store.getObjects().get(name).length > value.length() / 2).toList();
+        List<String> names = store.getObjects().keySet().stream()
+                .filter(name -> store.getObjects().get(name).length > value.length() / 2)
+                .toList();
         assertThat(names).isNotEmpty();
 
         assertThat(scenario.runCommand("ERASETAG", "ann")).hasToString("1");
         scenario.runForMillis(RETENTION_MILLIS * 3 / 2 + 5_000);
 
-        assertThat(store.getObjects().keySet()).as("the objects with erased bytes after the retention and the next deletion").doesNotContainAnyElementsOf(names);
+        assertThat(store.getObjects().keySet())
+                .as("the objects with erased bytes after the retention and the next deletion")
+                .doesNotContainAnyElementsOf(names);
     }
 
     @Test
@@ -49,19 +57,30 @@ class ArchiveAgeTest {
 
         scenario.runForMillis(6 * RETENTION_MILLIS);
 
-        assertThat(ClusterArchive.listClusterIds(store)).as("the archive beside a lifecycle rule").containsExactly(archive.clusterId());
-        assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems()).as("the archive beside a lifecycle rule").isEmpty();
-        assertThat(archive.listPoints().getLast().timeMillis()).isGreaterThan(scenario.router.getWallClockMillis() - RETENTION_MILLIS);
+        assertThat(ClusterArchive.listClusterIds(store))
+                .as("the archive beside a lifecycle rule")
+                .containsExactly(archive.clusterId());
+        assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems())
+                .as("the archive beside a lifecycle rule")
+                .isEmpty();
+        assertThat(archive.listPoints().getLast().timeMillis())
+                .isGreaterThan(scenario.router.getWallClockMillis() - RETENTION_MILLIS);
     }
 
     private void startBackup() {
-        scenario.cluster.runCommand(new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, RETENTION_MILLIS, 1_000_000), AdminResult.Done.class);
+        scenario.cluster.runCommand(
+                new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, RETENTION_MILLIS, 1_000_000),
+                AdminResult.Done.class);
     }
 
     /** A later write of the object starts its age again. */
     private void scheduleDeletion(String name, long ageMillis) {
         byte[] content = store.getObjects().get(name).clone();
         store.getObjects().put(name, content);
-        scenario.context.scheduler().scheduleAction(ageMillis * Durations.MILLISECOND, () -> store.getObjects().remove(name, content));
+        scenario.context
+                .scheduler()
+                .scheduleAction(
+                        ageMillis * Durations.MILLISECOND,
+                        () -> store.getObjects().remove(name, content));
     }
 }

@@ -81,7 +81,9 @@ class CertificateAlertTest {
     private RunningCommand startPrometheus(Path directory) throws IOException {
         String rules = Files.readString(CHECKOUT_DIRECTORY.resolve("packaging/prometheus/alerts.yml"));
         String alertLine = "      - alert: ShardgateCertificateExpiring\n";
-        Files.writeString(directory.resolve("rules.yml"), rules.replace(alertLine, "      - {record: " + EVALUATION_TIME + ", expr: time()}\n" + alertLine));
+        Files.writeString(
+                directory.resolve("rules.yml"),
+                rules.replace(alertLine, "      - {record: " + EVALUATION_TIME + ", expr: time()}\n" + alertLine));
         String configuration = """
                 global: {scrape_interval: 500ms, evaluation_interval: 500ms}
                 rule_files: [rules.yml]
@@ -101,11 +103,15 @@ class CertificateAlertTest {
     }
 
     private void waitForSeries(String query) {
-        await(query).atMost(WAIT_TIMEOUT).ignoreExceptionsInstanceOf(IOException.class).until(() -> !querySeries(query).isEmpty());
+        await(query)
+                .atMost(WAIT_TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> !querySeries(query).isEmpty());
     }
 
     private JsonNode querySeries(String query) throws IOException {
-        URI uri = URI.create("http://" + HOST + ":" + prometheusPort + "/api/v1/query?query=" + URLEncoder.encode(query, UTF_8));
+        URI uri = URI.create(
+                "http://" + HOST + ":" + prometheusPort + "/api/v1/query?query=" + URLEncoder.encode(query, UTF_8));
         try (InputStream body = uri.toURL().openStream()) {
             return JsonMapper.shared().readTree(body).get("data").get("result");
         }

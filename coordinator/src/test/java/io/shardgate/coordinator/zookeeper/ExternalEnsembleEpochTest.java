@@ -39,7 +39,9 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
         createAwait().until(() -> tenants.stream().allMatch(tenant -> tenant.contentsAtElection == null));
         startCandidate(server.settings);
 
-        assertThat(awaitWriter().metadataEpoch).as("the metadata epoch after the reconnection").isEqualTo(formerEpoch);
+        assertThat(awaitWriter().metadataEpoch)
+                .as("the metadata epoch after the reconnection")
+                .isEqualTo(formerEpoch);
     }
 
     /** Returns the elected tenant once it has stored all candidates as witnesses. */

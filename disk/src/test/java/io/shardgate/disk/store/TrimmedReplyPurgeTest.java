@@ -34,20 +34,29 @@ class TrimmedReplyPurgeTest {
             store.applyBatch(List.of(RowChange.createChange(KEY, record)), 1);
             store.flushStore();
 
-            store.applyBatch(List.of(RowChange.createChange(KEY, null), RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[16])), 2);
+            store.applyBatch(
+                    List.of(
+                            RowChange.createChange(KEY, null),
+                            RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[16])),
+                    2);
             store.flushStore();
         }
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
-            ((RocksShardStore) fixture.catalog().openStore(new StoreId(0, 0))).getPurger().purgeIfRequested();
+            ((RocksShardStore) fixture.catalog().openStore(new StoreId(0, 0)))
+                    .getPurger()
+                    .purgeIfRequested();
         }
 
-        assertThat(listTablesWith(directory, marker)).as("the table files with bytes of the deleted reply").isEmpty();
+        assertThat(listTablesWith(directory, marker))
+                .as("the table files with bytes of the deleted reply")
+                .isEmpty();
     }
 
     private static List<Path> listTablesWith(Path directory, String marker) throws IOException {
         List<Path> matches = new ArrayList<>();
         try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path table : paths.filter(path -> path.toString().endsWith(".sst")).toList()) {
+            for (Path table :
+                    paths.filter(path -> path.toString().endsWith(".sst")).toList()) {
                 if (Files.readString(table, ISO_8859_1).contains(marker)) {
                     matches.add(table);
                 }

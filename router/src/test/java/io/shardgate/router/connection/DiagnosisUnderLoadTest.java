@@ -33,7 +33,8 @@ class DiagnosisUnderLoadTest {
             fixture.environment.advanceMillis(333);
         }
 
-        HotTags.Report report = fixture.router.getDiagnostics().hotTags().createReport(fixture.environment.getNanoTime());
+        HotTags.Report report =
+                fixture.router.getDiagnostics().hotTags().createReport(fixture.environment.getNanoTime());
 
         assertThat(report.loads())
                 .map(load -> load.writeCount() * TimeUnit.SECONDS.toNanos(1) / report.durationNanos())
@@ -61,10 +62,13 @@ class DiagnosisUnderLoadTest {
         };
 
         for (int clientId = 1; clientId <= 1_000; clientId++) {
-            new ClientConnection(fixture.router, channel, clientId).handleCommand(RouterFixture.splitArguments("CLIENT LIST"));
+            new ClientConnection(fixture.router, channel, clientId)
+                    .handleCommand(RouterFixture.splitArguments("CLIENT LIST"));
         }
 
-        assertThat(listingCount).as("the listings that were built in one iteration of the event loop").isLessThan(50);
+        assertThat(listingCount)
+                .as("the listings that were built in one iteration of the event loop")
+                .isLessThan(50);
     }
 
     private void runPipeline(RecordingClient client, String command) {
@@ -72,9 +76,14 @@ class DiagnosisUnderLoadTest {
         client.parseQueuedCommands();
         for (var requests = fixture.takeRequests(); !requests.isEmpty(); requests = fixture.takeRequests()) {
             for (var request : requests) {
-                DataCommand sent = CommandTable.parseRouterCommand(request.message().arguments());
-                int stepCount = sent.type() == CommandType.SHARDEXEC ? sent.steps().size() : 0;
-                fixture.sendReply(request, stepCount == 0 ? "+OK\r\n" : "*" + stepCount + "\r\n" + "+OK\r\n".repeat(stepCount), 1);
+                DataCommand sent =
+                        CommandTable.parseRouterCommand(request.message().arguments());
+                int stepCount =
+                        sent.type() == CommandType.SHARDEXEC ? sent.steps().size() : 0;
+                fixture.sendReply(
+                        request,
+                        stepCount == 0 ? "+OK\r\n" : "*" + stepCount + "\r\n" + "+OK\r\n".repeat(stepCount),
+                        1);
             }
             client.parseQueuedCommands();
         }

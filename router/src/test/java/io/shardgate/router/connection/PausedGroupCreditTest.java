@@ -50,13 +50,17 @@ class PausedGroupCreditTest {
     }
 
     private void assertLoginsAreAnswered(int loginCount) {
-        List<RecordingClient> readers = Stream.generate(this::connectClient).limit(loginCount).toList();
+        List<RecordingClient> readers =
+                Stream.generate(this::connectClient).limit(loginCount).toList();
         readers.forEach(reader -> reader.queueCommands(LOGIN));
 
         serveHealthyGroup(200);
 
-        assertThat(readers.stream().filter(reader -> reader.takeOutput().equals(LOGIN_REPLY)).count())
-                .as(READ_DESCRIPTION).isEqualTo(loginCount);
+        assertThat(readers.stream()
+                        .filter(reader -> reader.takeOutput().equals(LOGIN_REPLY))
+                        .count())
+                .as(READ_DESCRIPTION)
+                .isEqualTo(loginCount);
     }
 
     private RecordingClient connectClient() {
@@ -70,8 +74,12 @@ class PausedGroupCreditTest {
             clients.forEach(RecordingClient::serviceConnection);
             fixture.takeRequests().stream()
                     .filter(request -> request.message().shardId() == 1)
-                    .forEach(request -> fixture.sendReply(request,
-                            RouterFixture.formatCommand(request).equals(LOGIN) ? LOGIN_REPLY : "*1\r\n" + formatValue(200_000), 1));
+                    .forEach(request -> fixture.sendReply(
+                            request,
+                            RouterFixture.formatCommand(request).equals(LOGIN)
+                                    ? LOGIN_REPLY
+                                    : "*1\r\n" + formatValue(200_000),
+                            1));
             fixture.environment.advanceMillis(10);
         }
     }

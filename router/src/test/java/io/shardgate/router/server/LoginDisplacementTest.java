@@ -21,13 +21,19 @@ class LoginDisplacementTest {
     void idleConnectionsOfOneHostDoNotDisplaceTheLoginOfAnother() throws IOException {
         RespServerSettings settings = new RespServerSettings(MAX_CONNECTION_COUNT, 16 << 20, Duration.ofMinutes(1));
         try (ServerFixture fixture = new ServerFixture(settings, "secret", 20_000);
-                Socket gameServer = new Socket(InetAddress.ofLiteral("127.0.0.1"), fixture.server.getAddress().port(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
+                Socket gameServer = new Socket(
+                        InetAddress.ofLiteral("127.0.0.1"),
+                        fixture.server.getAddress().port(),
+                        InetAddress.ofLiteral("127.0.0.2"),
+                        0)) {
             assertThat(runCommand(gameServer, "PING")).startsWith("-NOAUTH");
             for (int index = 0; index < 4 * MAX_CONNECTION_COUNT; index++) {
                 assertThat(runCommand(fixture.connectClient(), "PING")).startsWith("-NOAUTH");
             }
 
-            assertThat(runCommand(gameServer, "AUTH secret")).as("the login of the host with one connection").isEqualTo("+OK");
+            assertThat(runCommand(gameServer, "AUTH secret"))
+                    .as("the login of the host with one connection")
+                    .isEqualTo("+OK");
         }
     }
 

@@ -52,10 +52,13 @@ class RootExpiryTest {
                 List.of(parseCertificate(NODE), parseCertificate(INTERMEDIATE)),
                 List.of(parseCertificate(INTERMEDIATE), parseCertificate(ROOT)));
 
-        assertThat(path.getFirstToExpire().getSubjectX500Principal()).as("the subject of the first certificate to expire").hasToString("CN=root");
+        assertThat(path.getFirstToExpire().getSubjectX500Principal())
+                .as("the subject of the first certificate to expire")
+                .hasToString("CN=root");
     }
 
     private static X509Certificate parseCertificate(String pem) throws CertificateException {
-        return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8)));
+        return (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8)));
     }
 }
