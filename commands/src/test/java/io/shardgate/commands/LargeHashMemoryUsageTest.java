@@ -22,11 +22,14 @@ class LargeHashMemoryUsageTest {
     @Test
     @ExpectedFailure("TOOLARGE hash of")
     void memoryUsageMeasuresAHashThatIsTooLargeForOneReply() {
-        Stream<String> pairs = IntStream.range(0, STORED_FIELD_COUNT).boxed().flatMap(index -> Stream.of(index.toString(), "1"));
+        Stream<String> pairs =
+                IntStream.range(0, STORED_FIELD_COUNT).boxed().flatMap(index -> Stream.of(index.toString(), "1"));
         shard.runCommand(Stream.concat(Stream.of("HSET", "h"), pairs).toArray(String[]::new));
         long fieldCount = Limits.MAX_LISTED_FIELDS + 1;
         shard.rows.replaceAll((key, row) -> key[0] == RowTables.HEADS
-                ? new String(row, ISO_8859_1).replace(encodeNumber(STORED_FIELD_COUNT), encodeNumber(fieldCount)).getBytes(ISO_8859_1)
+                ? new String(row, ISO_8859_1)
+                        .replace(encodeNumber(STORED_FIELD_COUNT), encodeNumber(fieldCount))
+                        .getBytes(ISO_8859_1)
                 : row);
         assertThat(shard.runLine("HLEN h")).isEqualTo(":" + fieldCount);
 

@@ -15,6 +15,7 @@ import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -40,7 +41,7 @@ class CertificateAlertTest {
 
     @BeforeEach
     void startTarget() throws IOException {
-        target = HttpServer.create(new InetSocketAddress(HOST, 0), 0);
+        target = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
         target.createContext("/metrics", this::handleScrape);
         target.start();
     }
