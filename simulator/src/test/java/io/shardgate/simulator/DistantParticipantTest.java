@@ -6,7 +6,6 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +14,6 @@ class DistantParticipantTest {
     private final Scenario scenario = new Scenario(3, 3);
 
     @Test
-    @ExpectedFailure("TRYAGAIN")
     void tradeOfThreePlayersCommitsThroughCallsIfOneRoundTripTakes700Milliseconds() {
         List<Host> distantHosts = List.copyOf(scenario.cluster.getGroupHosts(2));
         scenario.network.delayLinks(
