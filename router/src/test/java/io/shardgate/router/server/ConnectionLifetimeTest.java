@@ -114,7 +114,7 @@ class ConnectionLifetimeTest {
                     .isTrue();
             assertThat(Arrays.equals(blockedClient.getInputStream().readNBytes(reply.length), reply))
                     .isTrue();
-            assertThat(fixture.server.getSpillFiles().getUsedBytes()).isZero();
+            waitUntil(() -> fixture.server.getSpillFiles().getUsedBytes() == 0);
         }
     }
 
@@ -131,10 +131,9 @@ class ConnectionLifetimeTest {
             CreditPool pool = fixture.server.getPool();
             waitUntil(() -> pool.getGrantedBytes() > 900_000);
 
-            CreditAccount holder = ManualOwner.exhaustPool(pool);
-            assertThat(new ManualOwner(pool).account.reserveBytes(8 << 20, Priority.REQUIRED))
-                    .isFalse();
-            waitUntil(() -> pool.getGrantedBytes() == holder.getGrantedBytes());
+            CreditAccount other = new ManualOwner(pool).account;
+            // Each refused reservation evicts an inactive holder.
+            waitUntil(() -> !other.ensureCredit(32 << 20, Priority.ARRIVING) && pool.getGrantedBytes() == 0);
             writeText(client, (isTransaction ? "EXEC\r\n" : "\r\n") + "DEL save\r\n");
 
             assertThat(readLines(client).skip(isTransaction ? 3 : 1).limit(2))

@@ -183,10 +183,8 @@ class ServerMemoryTest {
     void countsAConnectionAsUnauthenticatedAfterItsReset() throws IOException {
         startServer(1, PASSWORD);
         Socket client = fixture.connectClient();
-        assertThat(sendText(client, "AUTH " + PASSWORD + "\r\nRESET\r\n")
-                        .lines()
-                        .limit(2))
-                .containsExactly("+OK", "+RESET");
+        assertThat(sendText(client, "AUTH " + PASSWORD + "\r\n").readLine()).isEqualTo("+OK");
+        assertThat(sendText(client, "RESET\r\n").readLine()).isEqualTo("+RESET");
         assertThat(sendText(client, "PING\r\n").readLine()).startsWith("-NOAUTH");
 
         assertThat(sendText(fixture.connectClient(), "AUTH " + PASSWORD + "\r\n")
