@@ -10,6 +10,6 @@
 A full group deletes expired keys within a sixteenth of its limit of available space, of which the sweep may use half. Without that bound, a million expired keys would use the space that resolutions of transactions need.
 After an error, a read deletes half as many keys, and gets the error of a single one.
 
-**Remaining.** Beyond that allowance, such a read still gets `NOSPACE`. A shard with one intact copy deletes nothing, because that would outdate the copy of an absent member.
+**Remaining.** Beyond that allowance, such a read still gets `NOSPACE`. So does the tester's case, in which another program keeps filling the volumes. Which condition refuses it there is unknown. A shard with one intact copy deletes nothing, because that would outdate the copy of an absent member.
 
 **Test.** `ExpiryTest.sweepContinuesDuringAMove` and `fullGroupDeletesExpiredKeysWithinAPartOfItsReserve`. The error reply has none.
