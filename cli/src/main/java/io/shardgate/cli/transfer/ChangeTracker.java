@@ -18,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  * would miss the changes in between.
  */
 final class ChangeTracker implements AutoCloseable {
-    /** No deployment has this many replicas, so the setting is an operator's fence. */
-    private static final int FENCE_REPLICA_COUNT = 1_000;
-
-    static final String FENCE_COMMAND = "CONFIG SET min-replicas-to-write " + FENCE_REPLICA_COUNT;
-
     private final RespSocket socket;
     private final Set<ByteBuffer> changedKeys = new LinkedHashSet<>();
 
@@ -31,7 +26,6 @@ final class ChangeTracker implements AutoCloseable {
         socket = RespSocket.openSocket(source, source.settings().getRouters().getFirst());
         executeCommand("HELLO", 3);
         executeCommand("CLIENT", "TRACKING", "ON", "BCAST");
-        boolean _ = isFenced();
     }
 
     /** Returns the keys that have changed since the previous call. They include every write that preceded this call. */
@@ -44,43 +38,22 @@ final class ChangeTracker implements AutoCloseable {
         return keys;
     }
 
-    /** Returns whether {@link #FENCE_COMMAND} makes the server refuse every write. */
-    boolean isFenced() throws IOException {
-        if (!(executeCommand("ROLE") instanceof List<?> role
-                && decodeText(role.getFirst()).equals("master"))) {
-            throw new CliException("--follow needs a primary, because a replica may lack its last writes");
-        } else if (readSetting("min-replicas-max-lag") == 0) {
-            throw new CliException(
-                    "--follow needs min-replicas-max-lag above 0 on the source, or it cannot refuse writes");
-        }
-        return readSetting("min-replicas-to-write") >= FENCE_REPLICA_COUNT;
-    }
-
     @Override
     public void close() throws IOException {
         socket.close();
     }
 
-    private long readSetting(String name) throws IOException {
-        if (executeCommand("CONFIG", "GET", name) instanceof List<?> pair && pair.size() == 2) {
-            return Long.parseLong(decodeText(pair.getLast()));
-        }
-        throw new CliException("--follow needs the source's setting " + name);
-    }
-
-    private @Nullable Object executeCommand(Object... arguments) throws IOException {
+    private void executeCommand(Object... arguments) throws IOException {
         try {
             socket.sendCommands(List.<byte[][]>of(createCommand(arguments)));
             RespReplyParser parser = socket.receiveReply();
             for (; parser.isPush(); parser = socket.receiveReply()) {
                 handlePush(parser.readBinaryValue());
             }
-            Object reply = parser.readBinaryValue();
-            if (reply instanceof ErrorReply error) {
+            if (parser.readBinaryValue() instanceof ErrorReply error) {
                 throw new CliException(
                         "--follow needs " + arguments[0] + " on the source, which replied: " + error.message());
             }
-            return reply;
         } catch (IOException e) {
             throw new IOException(
                     "changes of the source may have been missed (" + e.getMessage()

@@ -47,7 +47,8 @@ record DeferredDeadlines(KeySink cluster, KeySink deadlineFile) implements KeySi
     }
 
     /** Removes the offset from each listed deadline that its key still has. */
-    record Activator(ServerConnection connection, TransferReport report) implements ClusterSink.BatchHandler {
+    record Activator(ServerConnection connection, ClusterWriter writer, TransferReport report)
+            implements ClusterSink.BatchHandler {
         @Override
         public void handleBatch(List<ClusterSink.Item> items) throws IOException {
             List<@Nullable Object> storedDeadlines = connection.executeCommands(items.stream()
@@ -61,8 +62,10 @@ record DeferredDeadlines(KeySink cluster, KeySink deadlineFile) implements KeySi
                     .mapToObj(index -> items.get(index).change())
                     .toList();
             // The conditions spare a key that a client has persisted meanwhile, and count a repeated entry once.
-            List<@Nullable Object> replies = connection.executeCommands(changes.stream()
-                    .map(change -> createCommand("PEXPIREAT", change.key(), change.deadlineMillis(), "XX", "LT"))
+            List<@Nullable Object> replies = writer.executeWrites(changes.stream()
+                    .map(change -> new ClusterWriter.Write(
+                            change.key(),
+                            createCommand("PEXPIREAT", change.key(), change.deadlineMillis(), "XX", "LT")))
                     .toList());
             for (int index = 0; index < changes.size(); index++) {
                 if (connection.castReply(replies.get(index), Long.class) == 1

@@ -19,10 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role names it in messages
  * @param timeout limits the wait for a reply, and the retries of a batch
+ * @param identity is shared by all of its connections
  */
-public record Endpoint(String role, ClientSettings settings, int database, Duration timeout) {
+public record Endpoint(String role, ClientSettings settings, int database, Duration timeout, ServerIdentity identity) {
     private static final int DEFAULT_PORT = 6379;
     private static final String URL_SYNTAX = "redis[s]://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]";
+
+    public Endpoint(String role, ClientSettings settings, int database, Duration timeout) {
+        this(role, settings, database, timeout, new ServerIdentity());
+    }
 
     public static boolean isUrl(String text) {
         return text.matches("(?s)(redis|valkey)s?://.*");

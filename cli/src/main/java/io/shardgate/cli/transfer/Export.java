@@ -34,7 +34,7 @@ public final class Export {
                                     source,
                                     new LineSink(output, null, report::addChange),
                                     report,
-                                    new ProgressFile(null))
+                                    ProgressFile.createDisabled())
                             .transferKeys(null);
                 }
             } else {
@@ -42,6 +42,7 @@ public final class Export {
                         source,
                         report,
                         clusterId,
+                        new ShardSequences(connection).readSequences(),
                         Files.exists(path) ? path.toRealPath() : path.toAbsolutePath(),
                         isRestarting);
             }
@@ -59,12 +60,18 @@ public final class Export {
         return clusterId;
     }
 
+    /** {@code initialSequences} precede the first read, because any later write may have outdated a line. */
     private static void writeFile(
-            ServerSource source, TransferReport report, String clusterId, Path path, boolean isRestarting)
+            ServerSource source,
+            TransferReport report,
+            String clusterId,
+            String initialSequences,
+            Path path,
+            boolean isRestarting)
             throws IOException {
         // With the cluster's ID in the name, no export of another cluster is continued.
         Path partialPath = Path.of(path + "." + clusterId + ".partial");
-        ProgressFile progressFile = new ProgressFile("export " + partialPath);
+        ProgressFile progressFile = new ProgressFile("export " + partialPath, () -> initialSequences);
         try (LineSink sink = LineSink.openFile(partialPath, report::addChange)) {
             new TransferRun(source, sink, report, progressFile)
                     .transferKeys(sink.resumeFile(progressFile, isRestarting));

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The keys of a server that is being written. Each key is read again after each change, and the last reads follow the operator's
  * fence, so the last state that is yielded of a key is its final one.
  */
-record FollowedSource(ServerSource source, ChangeTracker tracker, KeySink sink) implements KeySource {
+record FollowedSource(ServerSource source, SourceFence fence, ChangeTracker tracker, KeySink sink)
+        implements KeySource {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration NOTICE_INTERVAL = Duration.ofSeconds(5);
 
@@ -47,16 +48,17 @@ record FollowedSource(ServerSource source, ChangeTracker tracker, KeySink sink) 
         Deadline noticeDeadline = new Deadline(Duration.ZERO);
         while (true) {
             long startNanos = System.nanoTime();
-            boolean isFenced = tracker.isFenced();
+            boolean isFenced = fence.isFenced();
             int keyCount = copyChangedKeys(listener);
             long _ = sink.flushChanges();
             source.checkDatabaseNotSwapped();
-            if (isFenced) {
+            if (isFenced && fence.isFenced()) {
+                TransferReport.printNotice(fence.describeLastStep());
                 return;
             } else if (noticeDeadline.hasExpired()) {
                 TransferReport.printNotice("Following the source: " + keyCount + " changed keys took "
-                        + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms. To finish, run on it: "
-                        + ChangeTracker.FENCE_COMMAND);
+                        + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms. "
+                        + fence.describeFirstStep());
                 noticeDeadline = new Deadline(NOTICE_INTERVAL);
             }
             if (keyCount == 0) {

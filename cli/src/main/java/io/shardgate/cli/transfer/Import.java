@@ -1,6 +1,7 @@
 package io.shardgate.cli.transfer;
 
 import io.shardgate.cli.text.CliException;
+import io.shardgate.server.UserCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,12 +24,17 @@ public final class Import implements AutoCloseable {
     private final TransferReport report = new TransferReport(TransferReport::printNotice);
     private final ServerConnection clusterConnection;
     private final String clusterId;
+    private final WriteJournal journal;
 
     public Import(Endpoint cluster, Mode mode) throws IOException {
         this.cluster = cluster;
         this.mode = mode;
         clusterConnection = new ServerConnection(cluster, 0);
         clusterId = Export.readClusterId(clusterConnection);
+        journal = new WriteJournal(UserCache.getDirectory().resolve("unanswered-" + clusterId));
+        if (!mode.isComparing()) {
+            new ClusterWriter(clusterConnection, journal).cancelJournaledWrites();
+        }
     }
 
     /** The name {@code -} stands for the standard input. */
@@ -70,7 +76,7 @@ public final class Import implements AutoCloseable {
                     compareKeys(source, sink);
                 }
             } else {
-                copyServer(server, source);
+                copyServer(server, connection, source);
             }
         }
         return report.getCounts();
@@ -81,7 +87,7 @@ public final class Import implements AutoCloseable {
         clusterConnection.close();
     }
 
-    private void copyServer(Endpoint server, ServerSource source) throws IOException {
+    private void copyServer(Endpoint server, ServerConnection connection, ServerSource source) throws IOException {
         if (mode.isFollowing() && !mode.deletesMissing() && new ServerReader(clusterConnection, report).hasKeys()) {
             throw new CliException(
                     "--follow needs an empty cluster, or --delete-missing, which deletes the keys that the source lacks");
@@ -90,9 +96,15 @@ public final class Import implements AutoCloseable {
             throw new CliException("the source's database=" + server.database()
                     + " is empty, so --delete-missing would delete every key");
         }
-        try (ChangeTracker tracker = mode.isFollowing() ? new ChangeTracker(server) : null;
-                ClusterSink<KeyWriter> sink = createWritingSink()) {
-            copyKeys(tracker == null ? source : new FollowedSource(source, tracker, sink), sink);
+        try (ClusterSink<KeyWriter> sink = createWritingSink()) {
+            if (mode.isFollowing()) {
+                SourceFence fence = new SourceFence(connection);
+                try (ChangeTracker tracker = new ChangeTracker(server)) {
+                    copyKeys(new FollowedSource(source, fence, tracker, sink), sink);
+                }
+            } else {
+                copyKeys(source, sink);
+            }
         }
     }
 
@@ -114,15 +126,19 @@ public final class Import implements AutoCloseable {
 
     private void activateDeadlines(Path deadlinePath) throws IOException {
         try (FileSource source = new FileSource(deadlinePath.toString(), report);
-                ClusterSink<DeferredDeadlines.Activator> sink =
-                        new ClusterSink<>(cluster, connection -> new DeferredDeadlines.Activator(connection, report))) {
-            new TransferRun(source, sink, report, new ProgressFile(null)).transferKeys(null);
+                ClusterSink<DeferredDeadlines.Activator> sink = new ClusterSink<>(
+                        cluster,
+                        connection -> new DeferredDeadlines.Activator(
+                                connection, new ClusterWriter(connection, journal), report))) {
+            new TransferRun(source, sink, report, ProgressFile.createDisabled()).transferKeys(null);
         }
     }
 
     private ProgressFile createProgressFile(KeySource source) throws IOException {
         String identity = source.readIdentity();
-        return new ProgressFile(identity == null ? null : "import " + clusterId + " " + identity);
+        return new ProgressFile(
+                identity == null ? null : "import " + clusterId + " " + identity,
+                new ShardSequences(clusterConnection)::readSequences);
     }
 
     private void copyKeys(KeySource source, KeySink sink) throws IOException {
@@ -133,12 +149,12 @@ public final class Import implements AutoCloseable {
     }
 
     private void compareKeys(KeySource source, ClusterSink<KeyComparer> sink) throws IOException {
-        new TransferRun(source, sink, report, new ProgressFile(null)).transferKeys(null);
+        new TransferRun(source, sink, report, ProgressFile.createDisabled()).transferKeys(null);
         sink.getHandlers().forEach(KeyComparer::finishHash);
     }
 
     private ClusterSink<KeyWriter> createWritingSink() throws IOException {
-        return new ClusterSink<>(cluster, connection -> new KeyWriter(connection, report));
+        return new ClusterSink<>(cluster, connection -> new KeyWriter(new ClusterWriter(connection, journal), report));
     }
 
     private ClusterSink<KeyComparer> createComparingSink(long deadlineToleranceMillis) throws IOException {

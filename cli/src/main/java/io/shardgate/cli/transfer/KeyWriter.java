@@ -19,7 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes changes with commands whose result does not depend on how often a sequence of them is repeated. */
-record KeyWriter(ServerConnection connection, TransferReport report) implements ClusterSink.BatchHandler {
+record KeyWriter(ClusterWriter writer, TransferReport report) implements ClusterSink.BatchHandler {
     private static final int MAX_PART_BYTES = 1 << 20;
 
     /** A typical inventory is one part, because a later part rewrites the pages of the earlier ones. */
@@ -81,20 +81,20 @@ record KeyWriter(ServerConnection connection, TransferReport report) implements 
 
     @Override
     public void handleBatch(List<ClusterSink.Item> items) throws IOException {
-        List<byte[][]> commands = new ArrayList<>();
+        List<ClusterWriter.Write> commands = new ArrayList<>();
         List<Write> writes = new ArrayList<>();
         for (ClusterSink.Item item : items) {
             String problem = findExceededLimit(item.change());
             if (problem == null) {
                 List<byte[][]> itemCommands = listCommands(item.change());
-                commands.addAll(itemCommands);
+                itemCommands.forEach(command ->
+                        commands.add(new ClusterWriter.Write(item.change().key(), command)));
                 writes.add(new Write(item, itemCommands.size()));
             } else {
                 report.addProblem(item.lineNumber(), item.change().key(), problem);
             }
         }
-        Iterator<@Nullable Object> replies =
-                connection.executeCommands(commands).iterator();
+        Iterator<@Nullable Object> replies = writer.executeWrites(commands).iterator();
         for (Write write : writes) {
             String problem = null;
             for (int index = 0; index < write.commandCount(); index++) {

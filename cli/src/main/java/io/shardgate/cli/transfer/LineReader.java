@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Splits text into UTF-8 lines. Its encoding, compression, line ends and byte order marks do not change the lines or their numbers. */
@@ -105,9 +104,9 @@ final class LineReader {
         input.reset();
         if (prefix.startsWith("REDIS0") || prefix.startsWith("VALKEY0")) {
             throw new CliException(
-                    "the input is an RDB file; start a Valkey server on it, and import its redis:// URL");
+                    "the input is an RDB file; start the Redis or Valkey version that wrote it on a copy, and import its redis:// URL");
         } else if (prefix.startsWith("\037\213")) {
-            return decodeInput(new GZIPInputStream(input, BUFFER_BYTES));
+            return decodeInput(new GzipMemberStream(input, BUFFER_BYTES));
         } else if (prefix.startsWith("\377\376") || prefix.startsWith("\376\377")) {
             return ReaderInputStream.builder()
                     .setReader(new InputStreamReader(input, UTF_16.newDecoder()))

@@ -1,7 +1,5 @@
 package io.shardgate.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.shardgate.cli.text.CliException;
 import io.shardgate.client.ShardgateException;
 import io.shardgate.protocol.MalformedReplyException;
@@ -15,21 +13,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs batches of commands that are safe to repeat as a whole. After a fault it repeats the batch on the endpoint's next
- * address, so no reply that it returns is a retryable error. For one thread.
+ * address, so no reply that it returns is a retryable error. It verifies the {@link ServerIdentity} after each batch, before it
+ * returns a reply. Writes need a {@link ClusterWriter}. For one thread.
  */
 final class ServerConnection implements AutoCloseable {
     private static final Set<String> RETRYABLE_CODES =
             Set.of("CLUSTERDOWN", "TIMEOUT", "TRYAGAIN", "LOADING", "BUSY", "MASTERDOWN");
 
-    /** Exceeds the time for which a router still starts the plain writes of a closed connection. */
+    /** Redis wraps the reason for which it refuses an {@code EXEC}. */
+    private static final String EXEC_ERROR_PREFIX = "EXECABORT Transaction discarded because of: ";
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
     private static final int MAX_BATCH_REPLY_BYTES = 16 << 20;
+
+    /** The server is reachable, but cannot serve yet. */
+    static final class RetryableReplyException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        RetryableReplyException(String message) {
+            super(message);
+        }
+    }
+
+    interface Attempt<T> {
+        T runAttempt(RespSocket socket) throws IOException;
+    }
 
     private final Endpoint endpoint;
     private int addressIndex;
@@ -39,11 +53,25 @@ final class ServerConnection implements AutoCloseable {
     ServerConnection(Endpoint endpoint, int firstAddressIndex) throws IOException {
         this.endpoint = endpoint;
         addressIndex = firstAddressIndex;
-        connectToAnyAddress();
+        try {
+            connectToAnyAddress();
+        } catch (RetryableReplyException _) {
+            // The first command waits for the server.
+        }
     }
 
-    static boolean isRetryable(ErrorReply error) {
-        return RETRYABLE_CODES.contains(ShardgateException.parseErrorCode(error.message()));
+    /** Returns the next reply, unless it is a retryable error. */
+    static @Nullable Object receiveFinalReply(RespSocket socket) throws IOException {
+        return requireFinalReply(socket.receiveReply().readBinaryValue());
+    }
+
+    private static @Nullable Object requireFinalReply(@Nullable Object reply) throws RetryableReplyException {
+        if (reply instanceof ErrorReply error
+                && RETRYABLE_CODES.contains(
+                        ShardgateException.parseErrorCode(error.message().replace(EXEC_ERROR_PREFIX, "")))) {
+            throw new RetryableReplyException(error.message());
+        }
+        return reply;
     }
 
     /**
@@ -51,10 +79,15 @@ final class ServerConnection implements AutoCloseable {
      * if they are large, and is empty if the first one exceeds the parser's limit.
      */
     List<@Nullable Object> executePrefix(List<byte[][]> commands, int minReplyCount) throws IOException {
+        return repeatAttempt(connection -> attemptCommands(connection, commands, minReplyCount));
+    }
+
+    /** Repeats {@code attempt} on a new connection after each IOException, until the endpoint's timeout. */
+    <T> T repeatAttempt(Attempt<T> attempt) throws IOException {
         Deadline deadline = new Deadline(endpoint.timeout(), RETRY_DELAY);
         while (true) {
             try {
-                return attemptCommands(socket == null ? connectToAnyAddress() : socket, commands, minReplyCount);
+                return attempt.runAttempt(socket == null ? connectToAnyAddress() : socket);
             } catch (IOException e) {
                 close();
                 addressIndex++;
@@ -83,11 +116,7 @@ final class ServerConnection implements AutoCloseable {
 
     /** Returns the fields of the sections that {@code INFO} replies for {@code section}. */
     Map<String, String> readInfo(String section) throws IOException {
-        return new String(castReply(executeCommand("INFO", section), byte[].class), UTF_8)
-                .lines()
-                .map(line -> line.split(":", 2))
-                .filter(parts -> parts.length == 2)
-                .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1], (first, _) -> first));
+        return ServerIdentity.parseInfo(castReply(executeCommand("INFO", section), byte[].class));
     }
 
     /** Throws a CliException for an error, or any other reply that is not of {@code type}. */
@@ -112,7 +141,8 @@ final class ServerConnection implements AutoCloseable {
 
     private List<@Nullable Object> attemptCommands(RespSocket connection, List<byte[][]> commands, int minReplyCount)
             throws IOException {
-        connection.sendCommands(commands);
+        connection.sendCommands(Stream.concat(commands.stream(), Stream.<byte[][]>of(RespSocket.INFO_COMMAND))
+                .toList());
         List<@Nullable Object> replies = new ArrayList<>();
         long byteCount = 0;
         while (replies.size() < commands.size()
@@ -124,27 +154,30 @@ final class ServerConnection implements AutoCloseable {
                 break;
             }
             byteCount += parser.getRemainingBytes();
-            Object reply = parser.readBinaryValue();
-            if (reply instanceof ErrorReply error && isRetryable(error)) {
-                throw new IOException(error.message());
-            }
-            replies.add(reply);
+            replies.add(requireFinalReply(parser.readBinaryValue()));
         }
         if (replies.size() < commands.size()) {
             close(); // This frees the server's buffer of the other replies.
+            connectToAnyAddress();
+        } else {
+            connection.verifyIdentity(endpoint);
         }
         return replies;
     }
 
     private RespSocket connectToAnyAddress() throws IOException {
         List<InetSocketAddress> addresses = endpoint.settings().getRouters();
+        RetryableReplyException retryableReply = null;
         for (int attemptCount = 1; ; attemptCount++, addressIndex++) {
             InetSocketAddress address = addresses.get(addressIndex % addresses.size());
             try {
                 socket = RespSocket.openSocket(endpoint, address);
                 return socket;
             } catch (IOException e) {
-                if (attemptCount == addresses.size()) {
+                retryableReply = e instanceof RetryableReplyException reply ? reply : retryableReply;
+                if (attemptCount == addresses.size() && retryableReply != null) {
+                    throw retryableReply;
+                } else if (attemptCount == addresses.size()) {
                     throw new IOException(
                             "cannot connect to the " + endpoint.role() + " at " + address.getHostString() + ":"
                                     + address.getPort() + ": " + e,

@@ -26,6 +26,9 @@ final class ServerReader {
     private static final long PERSISTENT = -1;
     private static final long RELATIVE_DEADLINE_TOLERANCE_MILLIS = 1_000;
 
+    private static final byte[][] MULTI_COMMAND = createCommand("MULTI");
+    private static final byte[][] EXEC_COMMAND = createCommand("EXEC");
+
     record Page(long nextCursor, List<byte[]> elements) {}
 
     private record TypedKey(byte[] key, String type) {}
@@ -112,22 +115,34 @@ final class ServerReader {
             return 1;
         }
         for (int index = 0; index < keyCount; index++) {
-            readKey(keys.get(index), replies.subList(index * readCount, (index + 1) * readCount), listener);
+            readKey(
+                    keys.get(index),
+                    parseTransaction(replies.subList(index * readCount, (index + 1) * readCount)),
+                    listener);
         }
         return keyCount;
     }
 
-    /** The deadline is read last, so that it shows whether the key has expired meanwhile. */
+    /** The transaction gives a value its own deadline. That is read last, so that it shows whether the key has expired meanwhile. */
     private List<byte[][]> listReads(TypedKey key, long cursor, int pageSize) {
         byte[][] read = key.type().equals("string")
                 ? createCommand("GET", key.key())
                 : createCommand("HSCAN", key.key(), Long.toUnsignedString(cursor), "COUNT", pageSize);
         return hasAbsoluteDeadlines
-                ? List.of(read, createCommand("PEXPIRETIME", key.key()))
-                : List.of(read, createCommand("PTTL", key.key()), createCommand("TIME"));
+                ? List.of(MULTI_COMMAND, read, createCommand("PEXPIRETIME", key.key()), EXEC_COMMAND)
+                : List.of(MULTI_COMMAND, read, createCommand("PTTL", key.key()), createCommand("TIME"), EXEC_COMMAND);
     }
 
-    /** {@code firstReplies} answer {@link #listReads}, and are empty if the value or its first page is too large for one reply. */
+    /** Returns the results in the {@code replies} to {@link #listReads}. Throws the first error of the transaction itself. */
+    private List<@Nullable Object> parseTransaction(List<@Nullable Object> replies) {
+        for (Object status : replies.subList(0, replies.size() - 1)) {
+            String _ = connection.castReply(status, String.class);
+        }
+        List<?> results = connection.castReply(replies.getLast(), List.class);
+        return new ArrayList<@Nullable Object>(results);
+    }
+
+    /** {@code firstReplies} are from {@link #parseTransaction}, and are empty if the value or its first page is too large for one reply. */
     private void readKey(TypedKey key, List<@Nullable Object> firstReplies, KeySource.Listener listener)
             throws IOException {
         List<@Nullable Object> replies = firstReplies;
@@ -167,6 +182,7 @@ final class ServerReader {
             }
             List<byte[][]> reads = listReads(key, cursor, pageSize);
             replies = connection.executePrefix(reads, reads.size());
+            replies = replies.size() < reads.size() ? List.of() : parseTransaction(replies);
         }
     }
 

@@ -3,6 +3,7 @@ package io.shardgate.cli.transfer;
 import io.shardgate.commands.keyspace.KeyChange;
 import java.io.IOException;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,18 +47,25 @@ final class ServerSource implements KeySource {
         return info;
     }
 
-    /** A restart of Redis changes its cursors. After a write, the keys that were copied may be outdated. */
+    /**
+     * A restart of Redis changes its cursors. After a write, the keys that were copied may be outdated. A full resynchronization
+     * counts as no change, so only the position in the replication stream shows it.
+     */
     @Override
     public @Nullable String readIdentity() {
-        return Stream.of("run_id", "rdb_changes_since_last_save", "rdb_last_save_time")
-                        .allMatch(info::containsKey)
-                ? String.join(
-                        " ",
-                        info.get("run_id"),
-                        info.get("rdb_changes_since_last_save"),
-                        info.get("rdb_last_save_time"),
-                        "db" + database)
-                : null;
+        if (!Stream.of("run_id", "rdb_changes_since_last_save", "rdb_last_save_time")
+                .allMatch(info::containsKey)) {
+            return null;
+        }
+        return Stream.of(
+                        "run_id",
+                        "rdb_changes_since_last_save",
+                        "rdb_last_save_time",
+                        "rdb_saves",
+                        "master_replid",
+                        ServerIdentity.isReplica(info) ? "master_repl_offset" : "role")
+                .map(info::get)
+                .collect(Collectors.joining(" ", "", " db" + database));
     }
 
     @Override
@@ -78,11 +86,7 @@ final class ServerSource implements KeySource {
             reader.readKeys(page.elements(), listener);
             scannedCount += page.elements().size();
             cursor = page.nextCursor();
-            if (info.containsKey("run_id")
-                    && !info.get("run_id").equals(connection.readInfo("server").get("run_id"))) {
-                throw new IOException(
-                        "the source has restarted or failed over, which invalidates its cursors; repeat the command");
-            } else if (cursor == 0) {
+            if (cursor == 0) {
                 checkDatabaseNotSwapped();
                 return;
             }

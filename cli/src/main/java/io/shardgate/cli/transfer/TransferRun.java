@@ -5,6 +5,7 @@ import io.shardgate.cli.text.Units;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.transport.Deadline;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,10 @@ record TransferRun(KeySource source, KeySink sink, TransferReport report, Progre
             TransferReport.printNotice("Resuming after " + saved.counts().keyCount() + " keys and "
                     + saved.counts().problemCount() + " problems; --restart begins again");
         }
-        source.readKeys(saved == null ? KeySource.Position.START : saved.position(), new SourceListener());
+        try (StopSignal stopSignal = new StopSignal(progressFile.isEnabled())) {
+            source.readKeys(
+                    saved == null ? KeySource.Position.START : saved.position(), new SourceListener(stopSignal));
+        }
         long _ = sink.flushChanges();
         ProgressLine.TERMINAL.eraseLine();
     }
@@ -29,6 +33,11 @@ record TransferRun(KeySource source, KeySink sink, TransferReport report, Progre
         private final long startNanos = System.nanoTime();
         private final long startByteCount = report.getCounts().byteCount();
         private Deadline displayDeadline = new Deadline(DISPLAY_INTERVAL);
+        private final StopSignal stopSignal;
+
+        SourceListener(StopSignal stopSignal) {
+            this.stopSignal = stopSignal;
+        }
 
         @Override
         public void acceptChange(KeyChange change, long lineNumber) throws IOException {
@@ -41,9 +50,14 @@ record TransferRun(KeySource source, KeySink sink, TransferReport report, Progre
                 displayDeadline = new Deadline(DISPLAY_INTERVAL);
                 showProgress();
             }
-            if (progressFile.isSaveDue()) {
+            // An import's own later writes would invalidate an earlier position.
+            boolean isStopping = stopSignal.isReceived();
+            if (isStopping || progressFile.isSaveDue()) {
                 long outputBytes = sink.flushChanges();
-                progressFile.saveProgress(new ProgressFile.Progress(position, outputBytes, report.getCounts()));
+                progressFile.saveProgress(position, outputBytes, report.getCounts());
+            }
+            if (isStopping) {
+                throw new InterruptedIOException("the transfer was interrupted; repeat the command to resume");
             }
         }
 

@@ -165,7 +165,7 @@ class FileSourceTest {
 
     private TransferReport.Counts runTransfer(KeySink sink) throws IOException {
         TransferReport report = new TransferReport(problems::add);
-        ProgressFile progressFile = new ProgressFile(directory.resolve("progress"), Duration.ZERO);
+        ProgressFile progressFile = new ProgressFile(directory.resolve("progress"), Duration.ZERO, () -> "");
         try (FileSource source = new FileSource(directory.resolve("input").toString(), report)) {
             new TransferRun(source, sink, report, progressFile).transferKeys(progressFile.readProgress());
         }

@@ -1,0 +1,115 @@
+package io.shardgate.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardgate.cli.text.CliException;
+import io.shardgate.protocol.RespReplyParser.ErrorReply;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/** Verifies that a Redis or Valkey server refuses every write, on the connection that reads its keys. */
+final class SourceFence {
+    /** No deployment has this many replicas, so the setting is an operator's fence. */
+    private static final int FENCE_REPLICA_COUNT = 1_000;
+
+    private static final String FENCE_COMMAND = "CONFIG SET min-replicas-to-write " + FENCE_REPLICA_COUNT;
+    private static final String SCRIPT_FENCE_COMMAND = "ACL SETUSER <user> -@scripting";
+    private static final List<String> SCRIPT_COMMANDS = List.of("eval", "evalsha");
+    private static final Set<String> SCRIPT_CATEGORIES = Set.of("@all", "@slow", "@scripting");
+
+    private final ServerConnection connection;
+    private final String runId;
+
+    /** Before Redis 7.0, {@link #FENCE_COMMAND} does not apply to scripts. */
+    private final boolean exemptsScripts;
+
+    /** Throws a CliException if the server cannot be fenced. */
+    SourceFence(ServerConnection connection) throws IOException {
+        this.connection = connection;
+        Map<String, String> info = connection.readInfo("default");
+        runId = info.getOrDefault("run_id", "");
+        exemptsScripts = info.getOrDefault("redis_version", "0.").matches("[0-6]\\..*");
+        if (ServerIdentity.isReplica(info)) {
+            throw new CliException("--follow needs a primary, because a replica may lack its last writes");
+        } else if (runId.isEmpty()) {
+            throw new CliException(
+                    "--follow needs the source's run_id, to verify that its connections reach one server");
+        }
+        boolean _ = isFenced();
+    }
+
+    String describeFirstStep() {
+        return (exemptsScripts ? "This version also needs " + SCRIPT_FENCE_COMMAND + " for each user first. " : "")
+                + "To finish, run on it: " + FENCE_COMMAND;
+    }
+
+    /** The setting is only in the server's memory. */
+    String describeLastStep() {
+        return "The source refuses writes until it restarts; keep that setting with CONFIG REWRITE. After the switch, check that"
+                + " it is still the primary, with run_id:" + runId;
+    }
+
+    /** Returns whether the operator has run {@link #FENCE_COMMAND}. Throws a CliException if the server still accepts writes. */
+    boolean isFenced() throws IOException {
+        if (readSetting("min-replicas-max-lag") == 0) {
+            throw new CliException(
+                    "--follow needs min-replicas-max-lag above 0 on the source, or it cannot refuse writes");
+        } else if (readSetting("min-replicas-to-write") < FENCE_REPLICA_COUNT) {
+            return false;
+        } else if (!(connection.executeCommand("DEL", "shardgate-absent-" + UUID.randomUUID()) instanceof ErrorReply)) {
+            throw new CliException("the source accepts writes after " + FENCE_COMMAND
+                    + "; stop its clients, and import with --delete-missing instead of --follow");
+        } else if (exemptsScripts && hasUsedScripts()) {
+            checkScriptsDenied();
+        }
+        return true;
+    }
+
+    /** Returns whether a line of {@code ACL LIST} allows a script. */
+    static boolean allowsScripts(String userRules) {
+        for (String command : SCRIPT_COMMANDS) {
+            boolean isAllowed = false;
+            for (String rule : userRules.split(" ", -1)) {
+                if (rule.matches("[+-].+")
+                        && (SCRIPT_CATEGORIES.contains(rule.substring(1))
+                                || rule.matches("." + command + "(\\|.*)?"))) {
+                    isAllowed = rule.startsWith("+");
+                }
+            }
+            if (isAllowed) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasUsedScripts() throws IOException {
+        Map<String, String> info = connection.readInfo("all");
+        return !"0".equals(info.get("number_of_cached_scripts"))
+                || SCRIPT_COMMANDS.stream().anyMatch(command -> info.containsKey("cmdstat_" + command));
+    }
+
+    /** A disabled user counts too, because its connections stay open. */
+    private void checkScriptsDenied() throws IOException {
+        for (Object line : connection.castReply(connection.executeCommand("ACL", "LIST"), List.class)) {
+            String userRules = new String(connection.castReply(line, byte[].class), UTF_8);
+            if (allowsScripts(userRules)) {
+                throw new CliException("scripts of user=" + userRules.split(" ", 3)[1]
+                        + " can still write, because the source is older than Redis 7.0; run " + SCRIPT_FENCE_COMMAND
+                        + ", and repeat the command with --delete-missing");
+            }
+        }
+    }
+
+    private long readSetting(String name) throws IOException {
+        Object reply = connection.executeCommand("CONFIG", "GET", name);
+        if (reply instanceof List<?> pair && pair.size() == 2 && pair.getLast() instanceof byte[] value) {
+            return Long.parseLong(new String(value, UTF_8));
+        }
+        throw new CliException("--follow needs CONFIG GET " + name + " on the source"
+                + (reply instanceof ErrorReply error ? ", which replied: " + error.message() : ""));
+    }
+}
