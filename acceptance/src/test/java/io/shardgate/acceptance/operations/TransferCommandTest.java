@@ -9,7 +9,6 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
-import io.shardgate.transport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,13 +170,12 @@ class TransferCommandTest {
     }
 
     @Test
-    void followEndsWithAnErrorIfTheSourceSwapsItsDatabase() {
-        int port = Ports.reserveRange(1);
-        try (RunningCommand valkey = startValkey(port);
-                Jedis source = connectToValkey(valkey, port)) {
+    void followEndsWithAnErrorIfTheSourceSwapsItsDatabase() throws IOException {
+        try (ValkeyServer valkey = new ValkeyServer(directory);
+                Jedis source = connectToValkey(valkey)) {
             source.set("sword", "1");
             try (RunningCommand command =
-                    cluster.startCommand("import", "redis://" + HOST + ":" + port + "/2", "--follow")) {
+                    cluster.startCommand("import", "redis://" + HOST + ":" + valkey.getPort() + "/2", "--follow")) {
                 await().atMost(WAIT_TIMEOUT)
                         .untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
                 source.swapDB(1, 2);
@@ -188,13 +186,12 @@ class TransferCommandTest {
     }
 
     @Test
-    void cutoverFromALiveValkeyLosesNoWrite() {
-        int port = Ports.reserveRange(1);
-        String url = "redis://" + HOST + ":" + port + "/2";
-        try (RunningCommand valkey = startValkey(port);
-                Jedis source = connectToValkey(valkey, port);
-                Jedis player = connectToValkey(valkey, port);
+    void cutoverFromALiveValkeyLosesNoWrite() throws IOException {
+        try (ValkeyServer valkey = new ValkeyServer(directory);
+                Jedis source = connectToValkey(valkey);
+                Jedis player = connectToValkey(valkey);
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            String url = "redis://" + HOST + ":" + valkey.getPort() + "/2";
             cluster.runCommand("import", url, "--delete-missing").assertFailure("is empty");
             writeKeys(source);
             source.rpush("queue", "1");
@@ -232,25 +229,8 @@ class TransferCommandTest {
         }
     }
 
-    private RunningCommand startValkey(int port) {
-        return new RunningCommand(
-                List.of(
-                        RunningCommand.findProgram("valkey-server").toString(),
-                        "--bind",
-                        HOST,
-                        "--port",
-                        String.valueOf(port),
-                        "--save",
-                        "",
-                        "--dir",
-                        directory.toString()),
-                Map.of());
-    }
-
-    private static Jedis connectToValkey(RunningCommand valkey, int port) {
-        await().atMost(WAIT_TIMEOUT)
-                .untilAsserted(() -> assertThat(valkey.readOutput()).contains("Ready to accept connections"));
-        Jedis connection = new Jedis(HOST, port, (int) WAIT_TIMEOUT.toMillis());
+    private static Jedis connectToValkey(ValkeyServer valkey) {
+        Jedis connection = new Jedis(HOST, valkey.getPort(), (int) WAIT_TIMEOUT.toMillis());
         connection.select(2);
         return connection;
     }

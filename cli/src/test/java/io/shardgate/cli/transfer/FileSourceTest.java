@@ -137,6 +137,52 @@ class FileSourceTest {
         assertThatThrownBy(() -> readLines("VALKEY080".getBytes(UTF_8))).hasMessageContaining("RDB file");
     }
 
+    @Test
+    void adviceForAnRdbFileNamesTheServerThatWroteIt() {
+        assertThatThrownBy(() -> readLines("REDIS0012".getBytes(UTF_8))).hasMessageContaining("version that wrote it");
+    }
+
+    @Test
+    void archiveMustEndWithAnIntactMember() throws IOException {
+        String line = LINES.getLast();
+        byte[] member = compressBytes((line + "\n").getBytes(UTF_8));
+        byte[] archive = joinBytes(member, addHeaderFields(member));
+        assertThat(readLines(joinBytes(archive, compressBytes(new byte[0]), member)))
+                .containsExactly(line, line, line);
+
+        List<byte[]> invalidArchives = new ArrayList<>(
+                List.of(joinBytes(member, line.getBytes(UTF_8)), joinBytes(member, new byte[512], member)));
+        for (int length = member.length + 1; length < archive.length; length++) {
+            invalidArchives.add(Arrays.copyOf(archive, length));
+        }
+        // These are in the magic number, the checksum and the size.
+        for (int index : List.of(member.length, archive.length - 8, archive.length - 1)) {
+            byte[] altered = archive.clone();
+            altered[index] ^= 1;
+            invalidArchives.add(altered);
+        }
+        for (byte[] content : invalidArchives) {
+            Files.deleteIfExists(directory.resolve("progress"));
+            assertThatThrownBy(() -> readLines(content)).hasMessageContaining("gzip member");
+        }
+    }
+
+    /** Adds an extra field, a name and a comment. */
+    private static byte[] addHeaderFields(byte[] member) {
+        byte[] header = Arrays.copyOf(member, 10);
+        header[3] = 4 | 8 | 16;
+        return joinBytes(
+                header,
+                "\2\0\0\0name\0comment\0".getBytes(UTF_8),
+                Arrays.copyOfRange(member, header.length, member.length));
+    }
+
+    private static byte[] joinBytes(byte[]... parts) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Arrays.stream(parts).forEach(bytes::writeBytes);
+        return bytes.toByteArray();
+    }
+
     private static List<byte[]> listVariants(List<String> lines) throws IOException {
         String windowsText = "\uFEFF" + String.join("\r\n", lines);
         return List.of(

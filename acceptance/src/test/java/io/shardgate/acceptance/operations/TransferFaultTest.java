@@ -1,0 +1,418 @@
+package io.shardgate.acceptance.operations;
+
+import static io.shardgate.acceptance.fixture.ClusterFixture.HOST;
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.acceptance.fixture.CommandResult;
+import io.shardgate.acceptance.fixture.RunningCommand;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Protocol;
+import redis.clients.jedis.params.ScanParams;
+import redis.clients.jedis.resps.ScanResult;
+import redis.clients.jedis.util.JedisClusterCRC16;
+
+/** An import or export that meets a fault has the right result, or fails. */
+class TransferFaultTest {
+    /** More than three pages of a scan. */
+    private static final int KEY_COUNT = 3_500;
+
+    /** Exceeds the interval at which a transfer saves its position. */
+    private static final long SAVE_DELAY_MILLIS = 2_100;
+
+    private static ClusterFixture cluster;
+    private static Jedis jedis;
+    private static int routerPort;
+
+    @TempDir
+    private Path directory;
+
+    private ValkeyServer valkey;
+    private Jedis source;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = ClusterFixture.startCluster(1, 1, 2);
+        cluster.runCommand("split", "--shard", 1).assertSuccess();
+        jedis = cluster.connectJedis(0);
+        routerPort = cluster.getRouterPort(0);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        jedis.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void startSource() throws IOException {
+        valkey = new ValkeyServer(directory);
+        source = valkey.getClient();
+        deleteKeys(0);
+    }
+
+    @AfterEach
+    void stopSource() {
+        valkey.close();
+    }
+
+    @Test
+    void abandonedWriteHasNoEffectAfterItsRepetition() throws Exception {
+        source.set("gold", "200");
+        CompletableFuture<List<String>> heldWrite = new CompletableFuture<>();
+        try (CommandProxy proxy = new CommandProxy(() -> routerPort, arguments -> {
+            if (arguments.contains("SET") && heldWrite.complete(arguments)) {
+                throw new IOException("the link is cut");
+            }
+            return null;
+        })) {
+            runTransfer(proxy.getPort(), "import", formatUrl(valkey.getPort())).assertSuccess();
+        }
+
+        assertLateWriteHasNoEffect(heldWrite.join());
+    }
+
+    @Test
+    void writeOfAKilledImportHasNoEffectAfterTheNextImport() throws Exception {
+        source.set("gold", "200");
+        CompletableFuture<List<String>> heldWrite = new CompletableFuture<>();
+        try (CommandProxy proxy = new CommandProxy(() -> routerPort, arguments -> {
+                    if (arguments.contains("SET")) {
+                        heldWrite.complete(arguments);
+                        return "";
+                    }
+                    return null;
+                });
+                RunningCommand command = startTransfer(proxy.getPort(), "import", formatUrl(valkey.getPort()))) {
+            heldWrite.get(WAIT_TIMEOUT.toSeconds(), SECONDS);
+            killCommand(command);
+        }
+        runTransfer(routerPort, "import", formatUrl(valkey.getPort())).assertSuccess();
+
+        assertLateWriteHasNoEffect(heldWrite.join());
+    }
+
+    @Test
+    void repeatedFirstPartOfAHashIsFollowedByItsOtherParts() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("input"),
+                IntStream.range(0, 6_000)
+                        .mapToObj(index -> "\"" + index + "\":1")
+                        .collect(Collectors.joining(",", "{\"key\":\"wide\",\"fields\":{", "}}")));
+        for (String error : List.of("CLUSTERDOWN", "REQIDREUSED it was cancelled")) {
+            AtomicBoolean isRefused = new AtomicBoolean();
+            try (CommandProxy proxy = new CommandProxy(
+                    () -> routerPort,
+                    arguments ->
+                            arguments.contains("DEL") && !isRefused.getAndSet(true) ? "-" + error + "\r\n" : null)) {
+                runTransfer(proxy.getPort(), "import", file).assertSuccess();
+            }
+
+            assertThat(isRefused).isTrue();
+            assertThat(jedis.hlen("wide")).isEqualTo(6_000);
+        }
+    }
+
+    @Test
+    void exportHasTheDeadlineOfItsValue() throws IOException {
+        jedis.psetex("subscription", 3_600_000, "trial");
+        try (CommandProxy proxy = new CommandProxy(() -> routerPort, arguments -> {
+            if (arguments.equals(List.of("PEXPIRETIME", "subscription"))) {
+                jedis.set("subscription", "paid");
+            }
+            return null;
+        })) {
+            assertThat(runTransfer(proxy.getPort(), "export", "-")
+                            .assertSuccess()
+                            .stdout())
+                    .isEqualTo("{\"key\":\"subscription\",\"type\":\"string\",\"value\":\"paid\"}\n");
+        }
+    }
+
+    @Test
+    void importResumesOnlyIfTheClusterIsUnchanged() throws Exception {
+        writeKeys(source, "1");
+        IntFunction<RunningCommand> importer = port -> startTransfer(routerPort, "import", formatUrl(port));
+        killAfterSave(valkey.getPort(), importer);
+        assertThat(waitForSuccess(importer.apply(valkey.getPort())).stderr()).contains("Resuming after");
+        assertThat(jedis.dbSize()).isEqualTo(KEY_COUNT);
+
+        deleteKeys(0);
+        killAfterSave(valkey.getPort(), importer);
+        deleteKeys(Protocol.CLUSTER_HASHSLOTS * 3 / 4); // Only the second child of the split shard changes.
+        waitForSuccess(importer.apply(valkey.getPort()));
+
+        assertThat(jedis.dbSize()).isEqualTo(KEY_COUNT);
+    }
+
+    @Test
+    void exportResumesOnlyIfTheClusterIsUnchanged() throws Exception {
+        writeKeys(jedis, "old");
+        Path file = directory.resolve("output");
+        IntFunction<RunningCommand> exporter = port -> startTransfer(port, "export", file);
+        killAfterSave(routerPort, exporter);
+        assertThat(waitForSuccess(exporter.apply(routerPort)).stderr()).contains("Resuming after");
+        assertThat(Files.readAllLines(file)).hasSize(KEY_COUNT).doesNotHaveDuplicates();
+
+        killAfterSave(routerPort, exporter);
+        writeKeys(jedis, "new");
+        waitForSuccess(exporter.apply(routerPort));
+
+        assertThat(Files.readAllLines(file)).hasSize(KEY_COUNT).allMatch(line -> line.contains("\"new\""));
+    }
+
+    @Test
+    void importBeginsAgainAfterAFullResynchronizationOfItsReplica() throws Exception {
+        writeKeys(source, "old");
+        try (ValkeyServer replica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            IntFunction<RunningCommand> importer = port -> startTransfer(routerPort, "import", formatUrl(port));
+            killAfterSave(replica.getPort(), importer);
+            replica.getClient().replicaofNoOne();
+            writeKeys(source, "new");
+            synchronizeReplica(replica);
+            waitForSuccess(importer.apply(replica.getPort()));
+        }
+
+        assertThat(jedis.mget(listKeyNames().toArray(String[]::new))).containsOnly("new");
+    }
+
+    @Test
+    void replicaWithoutALinkIsRefused() throws IOException {
+        source.set("gold", "1");
+        try (ValkeyServer replica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            source.aclSetUser("default", "-psync", "-sync");
+            source.sendCommand(Protocol.Command.CLIENT, "KILL", "TYPE", "replica");
+            waitForLinkStatus(replica, "down");
+
+            runTransfer(routerPort, "import", formatUrl(replica.getPort())).assertFailure("master_link_status=down");
+        }
+    }
+
+    @Test
+    void restartedSourceDeletesNoKey() throws IOException {
+        source.set("gold", "1");
+        jedis.set("gold", "1");
+        AtomicBoolean isRestarted = new AtomicBoolean();
+        CompletableFuture<Void> laterScan = new CompletableFuture<>();
+        try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> {
+            if (arguments.getFirst().equals("TYPE") && !isRestarted.getAndSet(true)) {
+                valkey.restartProcess();
+            } else if (isRestarted.get() && arguments.getFirst().equals("SCAN")) {
+                // An import that has come this far may have a deletion in transit.
+                laterScan.complete(null);
+            }
+            return null;
+        })) {
+            runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--delete-missing")
+                    .assertFailure("has restarted");
+        }
+
+        assertThat(jedis.get("gold")).isEqualTo("1");
+        assertThat(laterScan).isNotDone();
+    }
+
+    @Test
+    void refusedSelectDoesNotLeaveTheConnectionInAnotherDatabase() throws IOException {
+        source.set("foreign", "1");
+        source.select(1);
+        source.set("gold", "1");
+        AtomicBoolean isRefused = new AtomicBoolean();
+        try (CommandProxy proxy = new CommandProxy(
+                valkey::getPort,
+                arguments -> arguments.getFirst().equals("SELECT") && !isRefused.getAndSet(true)
+                        ? "-BUSY Redis is busy running a script\r\n"
+                        : null)) {
+            runTransfer(routerPort, "import", formatUrl(proxy.getPort()) + "/1").assertSuccess();
+        }
+
+        assertThat(jedis.mget("gold", "foreign")).containsExactly("1", null);
+    }
+
+    @Test
+    void followRefusesAnAddressThatReachesAReplicaAndItsPrimary() throws IOException {
+        source.configSet("min-replicas-to-write", "1000");
+        try (ValkeyServer replica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            for (int replicaIndex : List.of(0, 1)) {
+                AtomicInteger connectionCount = new AtomicInteger();
+                try (CommandProxy proxy = new CommandProxy(
+                        () -> (connectionCount.getAndIncrement() == replicaIndex ? replica : valkey).getPort(),
+                        _ -> null)) {
+                    runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
+                            .assertFailure(replicaIndex == 0 ? "needs a primary" : "several servers");
+                }
+            }
+        }
+    }
+
+    @Test
+    void followOfRedis6EndsOnlyIfScriptsAreDenied() throws IOException {
+        source.eval("return redis.call('SET', 'gold', '1')");
+        source.configSet("min-replicas-to-write", "1000");
+        try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> {
+            if (!arguments.getFirst().equals("INFO")) {
+                return null;
+            }
+            String info = source.info(arguments.size() == 1 ? "default" : arguments.getLast())
+                    .replaceFirst("redis_version:.*", "redis_version:6.2.6");
+            return "$" + info.length() + "\r\n" + info + "\r\n";
+        })) {
+            runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
+                    .assertFailure("scripts of user=default can still write");
+            source.aclSetUser("default", "-@scripting");
+            runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow", "--delete-missing")
+                    .assertSuccess();
+        }
+
+        assertThat(jedis.get("gold")).isEqualTo("1");
+    }
+
+    @Test
+    void followFailsIfTheSourceIgnoresItsFence() throws IOException {
+        source.configSet("min-replicas-to-write", "1000");
+        try (CommandProxy proxy = new CommandProxy(
+                valkey::getPort, arguments -> arguments.getFirst().equals("DEL") ? ":0\r\n" : null)) {
+            runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
+                    .assertFailure("accepts writes");
+        }
+    }
+
+    @Test
+    void lastStepsOfACutoverKeepTheFenceAndRevealARestart() {
+        source.configSet("min-replicas-to-write", "1000");
+        String notice = runTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow")
+                .assertSuccess()
+                .stderr();
+        assertThat(notice).contains("CONFIG REWRITE", readRunId());
+        source.configRewrite();
+
+        valkey.restartProcess();
+
+        assertThatThrownBy(() -> valkey.getClient().set("sword", "1")).hasMessageStartingWith("NOREPLICAS");
+        assertThat(notice).doesNotContain(readRunId());
+    }
+
+    private String readRunId() {
+        return valkey.getClient().info("server").replaceFirst("(?s).*(run_id:[0-9a-f]+).*", "$1");
+    }
+
+    private static void assertLateWriteHasNoEffect(List<String> write) throws IOException {
+        assertThat(jedis.setGet("gold", "300")).isEqualTo("200");
+        try (Socket socket = new Socket(HOST, routerPort)) {
+            socket.getOutputStream().write(CommandProxy.encodeCommand(write));
+            assertThat(socket.getInputStream().read()).isPositive();
+        }
+        assertThat(jedis.get("gold")).isEqualTo("300");
+    }
+
+    /** Kills a transfer that scans {@code port} directly after it has saved a position. */
+    private static void killAfterSave(int port, IntFunction<RunningCommand> starter) throws Exception {
+        AtomicInteger scanCount = new AtomicInteger();
+        CompletableFuture<Void> save = new CompletableFuture<>();
+        try (CommandProxy proxy = new CommandProxy(() -> port, arguments -> {
+                    if (!arguments.getFirst().equals("SCAN")) {
+                        return null;
+                    } else if (scanCount.getAndIncrement() == 0) {
+                        Thread.sleep(SAVE_DELAY_MILLIS);
+                        return null;
+                    }
+                    save.complete(null);
+                    return "";
+                });
+                RunningCommand command = starter.apply(proxy.getPort())) {
+            save.get(WAIT_TIMEOUT.toSeconds(), SECONDS);
+            killCommand(command);
+        }
+    }
+
+    private static void killCommand(RunningCommand command) {
+        RunningCommand.sendSignal(command.getPid(), "KILL");
+        assertThat(command.waitForExit().exitCode()).isNotZero();
+    }
+
+    private void synchronizeReplica(ValkeyServer replica) {
+        replica.getClient().replicaof(HOST, valkey.getPort());
+        waitForLinkStatus(replica, "up");
+    }
+
+    private static void waitForLinkStatus(ValkeyServer replica, String status) {
+        await().atMost(WAIT_TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(replica.getClient().info("replication")).contains("master_link_status:" + status));
+    }
+
+    private RunningCommand startTransfer(int port, Object... arguments) {
+        return new RunningCommand(
+                Stream.of(List.of(RunningCommand.LAUNCHER), List.of(arguments), List.of("--router", HOST + ":" + port))
+                        .flatMap(List::stream)
+                        .map(String::valueOf)
+                        .toList(),
+                Map.of("XDG_CACHE_HOME", directory.resolve("cache").toString()));
+    }
+
+    private CommandResult runTransfer(int port, Object... arguments) {
+        try (RunningCommand command = startTransfer(port, arguments)) {
+            return command.waitForExit();
+        }
+    }
+
+    private static CommandResult waitForSuccess(RunningCommand command) {
+        try (command) {
+            return command.waitForExit().assertSuccess();
+        }
+    }
+
+    private static String formatUrl(int port) {
+        return "redis://" + HOST + ":" + port;
+    }
+
+    private static Stream<String> listKeyNames() {
+        return IntStream.range(0, KEY_COUNT).mapToObj(index -> "key-" + index);
+    }
+
+    private static void writeKeys(Jedis server, String value) {
+        try (Pipeline pipeline = server.pipelined()) {
+            listKeyNames().forEach(key -> pipeline.set(key, value));
+        }
+    }
+
+    /** Deletes the cluster's keys from {@code firstSlot} on. */
+    private static void deleteKeys(int firstSlot) {
+        String cursor = ScanParams.SCAN_POINTER_START;
+        do {
+            ScanResult<String> page = jedis.scan(cursor, new ScanParams().count(KEY_COUNT));
+            try (Pipeline pipeline = jedis.pipelined()) {
+                page.getResult().stream()
+                        .filter(key -> JedisClusterCRC16.getSlot(key) >= firstSlot)
+                        .forEach(pipeline::del);
+            }
+            cursor = page.getCursor();
+        } while (!cursor.equals(ScanParams.SCAN_POINTER_START));
+    }
+}
