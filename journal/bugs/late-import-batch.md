@@ -11,6 +11,6 @@ cancels those of a killed one. The IDs have the cluster's time, because one that
 
 Keeping the IDs for the repetition is unsafe: if the first part of a hash is refused and the second runs, the repetition deletes the hash and skips the second part as a duplicate.
 
-**Cost.** Each batch syncs one small file and its directory, and each reply has a token. COST
+**Cost.** Each batch syncs one small file and its directory, and each reply has a token. On a shared host, 100,000 small keys took 4.0, 3.3 and 4.0 s, alternating with 3.7, 3.0 and 3.5 s of release 0.3.0.
 
 **Test.** `TransferFaultTest.abandonedWriteHasNoEffectAfterItsRepetition`, `writeOfAKilledImportHasNoEffectAfterTheNextImport` and `repeatedFirstPartOfAHashIsFollowedByItsOtherParts`.

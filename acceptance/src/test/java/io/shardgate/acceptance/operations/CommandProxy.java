@@ -1,6 +1,5 @@
 package io.shardgate.acceptance.operations;
 
-import static io.shardgate.acceptance.fixture.ClusterFixture.HOST;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.Unpooled;
@@ -21,7 +20,7 @@ final class CommandProxy implements AutoCloseable {
         String interceptCommand(List<String> arguments) throws IOException, InterruptedException;
     }
 
-    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getByName(HOST));
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
     /** {@code targetPort} is read for each connection. */
     CommandProxy(IntSupplier targetPort, Interceptor interceptor) throws IOException {
@@ -55,7 +54,7 @@ final class CommandProxy implements AutoCloseable {
 
     private static void forwardCommands(Socket client, int port, Interceptor interceptor) {
         try (client;
-                Socket server = new Socket(HOST, port)) {
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), port)) {
             client.setTcpNoDelay(true);
             server.setTcpNoDelay(true);
             RespReplyParser requests = new RespReplyParser();

@@ -11,6 +11,7 @@ import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -324,7 +325,7 @@ class TransferFaultTest {
 
     private static void assertLateWriteHasNoEffect(List<String> write) throws IOException {
         assertThat(jedis.setGet("gold", "300")).isEqualTo("200");
-        try (Socket socket = new Socket(HOST, routerPort)) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), routerPort)) {
             socket.getOutputStream().write(CommandProxy.encodeCommand(write));
             assertThat(socket.getInputStream().read()).isPositive();
         }

@@ -19,7 +19,7 @@ class RespSocketTest {
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void writeToAServerThatDoesNotReadTimesOut() throws Exception {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             FutureTask<Socket> server = new FutureTask<>(() -> {
                 Socket socket = listener.accept();
                 socket.getOutputStream().write("$0\r\n\r\n".getBytes(UTF_8));
