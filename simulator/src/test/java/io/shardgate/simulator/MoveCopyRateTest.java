@@ -1,26 +1,52 @@
 package io.shardgate.simulator;
 
+import static io.shardgate.simulator.runtime.Durations.MICROSECOND;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.storage.runtime.CopyRateController;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rate of the copy in a move of shard 0 from group 0 to group 1. */
 class MoveCopyRateTest {
+    /** No task takes long enough to make a commit slow by chance. */
+    private static final TimingSettings EVEN_TIMING =
+            new TimingSettings(100 * MICROSECOND, 5 * MICROSECOND, 0.1, 1, 1000);
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void rateFallsWhileTheLogSyncsOfEitherGroupAreSlow(int groupId) {
-        assertThat(runMove(new Scenario(2, 2), groupId)).isGreaterThan(100_000_000);
+        ClusterSettings settings = ClusterSettings.createDefault(2, 2, 2);
+        Scenario scenario =
+                new Scenario(1, settings.withBehavior(EVEN_TIMING, DiskSettings.DEFAULT, StorageLimits.DEFAULT));
+
+        assertThat(runMove(scenario, groupId)).isEqualTo(CopyRateController.INITIAL_BYTES_PER_SECOND);
+    }
+
+    /** A stalled copy never raises its rate, so the rate of one run depends on how many tasks were slow by chance. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void randomDelaysLowerTheRateOnlyALittle(int groupId) {
+        long[] rates = LongStream.rangeClosed(1, 10)
+                .map(seed -> runMove(new Scenario(seed, ClusterSettings.createDefault(2, 2, 2)), groupId))
+                .sorted()
+                .toArray();
+        assertThat(rates[1]).as("the second lowest of ten rates").isGreaterThan(100_000_000);
     }
 
     /** Asserts the rate with slow syncs, and returns the one before them. */

@@ -17,6 +17,7 @@ import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -244,16 +245,29 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
         assertThat(readValue(token)).isEqualTo("1");
     }
 
-    @Test
-    void recoveryWaitsForTheHolderOfABetterCopyThatStopsAnswering() {
+    /** If the holder has not learned that the write committed, the recovery first waits for it to catch up. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoveryWaitsForTheHolderOfABetterCopyThatStopsAnswering(boolean isCommitKnown) {
         StorageHost holder = scenario.getAsyncFollower(0);
         StorageHost survivor = scenario.getAsyncFollower(1);
         Fault lag =
                 scenario.network.dropMessages(Scenario.hasReceiver(survivor).and(Scenario.hasType(MoveInBegin.class)));
-        scenario.network.dropMessages(Scenario.hasReceiver(holder).and(Scenario.hasType(MoveOutEnd.class)));
+        Fault endLoss =
+                scenario.network.dropMessages(Scenario.hasReceiver(holder).and(Scenario.hasType(MoveOutEnd.class)));
         Fault commitDelay = scenario.appendUncommittedHandoff();
         scenario.context.scheduler().scheduleAction(10 * MILLISECOND, commitDelay::endFault);
+        long handoffIndex = scenario.getPrimary(0).getStatus().lastIndex();
+        Fault commitLoss = scenario.network.dropMessages(Scenario.hasReceiver(holder)
+                .and(envelope -> !isCommitKnown
+                        && envelope.message() instanceof Append append
+                        && append.commitIndex() > handoffIndex));
+        Fault endDelay = scenario.network.holdMessages(
+                Scenario.hasReceiver(scenario.getPrimary(0)).and(Scenario.hasSender(scenario.getPrimary(1))));
         String token = incrementCounter();
+        scenario.runUntil(() -> holder.getStatus().lastIndex() > handoffIndex
+                && holder.getStatus().commitIndex() == (isCommitKnown ? handoffIndex + 1 : handoffIndex));
+        endDelay.endFault();
         scenario.awaitMove(1);
         scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream()
                 .allMatch(host ->
@@ -265,7 +279,11 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
 
         holder.setPaused(true);
         scenario.runForMillis(10_000);
+        assertThat(results).isEmpty();
         holder.setPaused(false);
+        if (!isCommitKnown) {
+            List.of(commitLoss, endLoss).forEach(Fault::endFault);
+        }
 
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
         scenario.runForMillis(500);

@@ -25,6 +25,16 @@ record KnownCopies(RecoveryRecords records) {
         }
     }
 
+    /** Remembers the copies for which {@code plan} waits, so that the wait continues if their holders stop answering. */
+    void recordAwaitedCopies(RecoveryPlan plan) {
+        plan.awaitedCopiesByShardId.forEach((shardId, awaited) -> {
+            KnownCopy known = records.findBestCopy(shardId);
+            if (known == null || known.sequence() < awaited.sequence()) {
+                records.recordBestCopy(shardId, awaited);
+            }
+        });
+    }
+
     /** Describes the copies that are better than those of {@code plan}, and whose holders have stopped answering. */
     List<String> describeUnreachableCopies(RecoveryPlan plan) {
         List<String> descriptions = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.shardgate.coordinator.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.coordinator.metadata.LostRangesRecord.KnownCopy;
 import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,9 @@ final class RecoveryPlan {
     final Set<Integer> awaitedGroupIds = new TreeSet<>();
     /** The running nodes that may have more of a shard than they can supply yet. */
     final List<String> nodeWaitReasons = new ArrayList<>();
+
+    /** The best copy of each shard that one of those nodes has logged. */
+    final Map<Integer, KnownCopy> awaitedCopiesByShardId = new TreeMap<>();
 
     private final ClusterState state;
     private final Group group;
@@ -276,14 +281,21 @@ final class RecoveryPlan {
         ShardCopy copy = kept.copy();
         for (Answer holder : answers) {
             String nodeId = holder.node().getId();
-            boolean hasUnappliedWrites = holder.listStores(shardId).stream()
-                    .anyMatch(store -> copy != null && store.sequence() > copy.sequence());
+            long loggedSequence = holder.listStores(shardId).stream()
+                    .mapToLong(StoreView::sequence)
+                    .max()
+                    .orElse(-1);
+            boolean hasUnappliedWrites = copy != null && loggedSequence > copy.sequence();
             ShardView view = holder.findView(shardId);
             if (hasUnappliedWrites
                     && holder.isHistoryProven()
                     && (holder.memberGroup() == null || !isRecovering(holder))) {
                 nodeWaitReasons.add(nodeId + " has more of shard " + shardId + " in its log, and must "
                         + (holder.memberGroup() == null ? "be restarted" : "catch up with its group"));
+                awaitedCopiesByShardId.merge(
+                        shardId,
+                        new KnownCopy(nodeId, loggedSequence),
+                        BinaryOperator.maxBy(Comparator.comparingLong(KnownCopy::sequence)));
             } else if (holder.holdings().isServing()
                     && !survey.isGroupKnown(holder.node())
                     && view != null
