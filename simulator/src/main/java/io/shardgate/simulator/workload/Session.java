@@ -246,6 +246,11 @@ public final class Session {
                 isFolding ? List.of("MULTIPLEX", "POOLS") : List.of("MULTIPLEX", "POOLS", "TRANSACTIONS", "SPLITS"),
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
+                    if (reply.getElement(2).hasErrorPrefix("CROSSSLOT")) {
+                        // The router returns the sent entry, without announcing its shard on this new connection.
+                        finish.accept(reply.getElement(2));
+                        return;
+                    }
                     long encodedSequence = Long.parseLong(reply.getElement(1).getText());
                     int shardId = connection.listAnnouncedShardIds().stream().reduce(request.player.shardId, Math::max);
                     SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
