@@ -34,6 +34,8 @@ class RestoreTest {
             writeValue(original, "saved");
             original.runCommand("cluster", "down").assertSuccess();
             try (ClusterFixture copy = original.copyDirectory()) {
+                // As on another host, the copy cannot see that its disks are older than the original's.
+                copy.isolateContinuityRecords();
                 original.startAllNodes();
                 writeValue(original, "current");
                 String primaryId = original.getMemberId(0, "primary");
