@@ -20,7 +20,8 @@ class FutureRequestIdTest {
         long idMillis = shard.timeMillis + CLOCK_OFFSET_MILLIS;
         byte[] requestId = RequestIds.generateUuidV7(idMillis, new SplittableRandom(-1));
 
-        assertThat(shard.runLine("CANCELREQUEST k " + new String(requestId, UTF_8))).isEqualTo(":1");
+        assertThat(shard.runLine("CANCELREQUEST k " + new String(requestId, UTF_8)))
+                .isEqualTo(":1");
 
         shard.timeMillis = idMillis;
         shard.expireRequestIds();

@@ -36,7 +36,8 @@ class LateHomePartTest {
     @Test
     @ExpectedFailure("the shards of the feed's lines")
     void participantFollowsAHomeThatOnlyALaterPointHas(@TempDir Path directory) throws IOException {
-        archive = ClusterArchive.createArchive(new ObjectStores(), "file://" + directory, ClusterIds.createClusterId(2, false, 1));
+        archive = ClusterArchive.createArchive(
+                new ObjectStores(), "file://" + directory, ClusterIds.createClusterId(2, false, 1));
         writePoint(1, PointName.Kind.CONSISTENT, 0, 0);
         writeSegment(1, new RowChange(RowChange.Kind.DELETE, TransactionRows.createIntentKey(0, ATTEMPT_ID), HOME_KEY));
         writePoint(2, PointName.Kind.INCONSISTENT, 0, 1);
@@ -45,7 +46,8 @@ class LateHomePartTest {
         writePoint(3, PointName.Kind.CONSISTENT, 1, 1);
 
         List<PointName> names = archive.listPoints();
-        HistoryReader.startAfterPoint(archive, names, names.getFirst(), null, new ShardRecorder()).readNewPoints();
+        HistoryReader.startAfterPoint(archive, names, names.getFirst(), null, new ShardRecorder())
+                .readNewPoints();
 
         assertThat(deliveredShardIds).containsExactlyInAnyOrder(0, 1);
         assertThat(deliveredShardIds).as("the shards of the feed's lines").containsExactly(0, 1);
@@ -56,14 +58,20 @@ class LateHomePartTest {
         archive.writeSegment(new SegmentName(shardId, 0, 1), List.of(new ArchivedWrite(1, 0, payload)));
     }
 
-    private void writePoint(int number, PointName.Kind kind, long homeSequence, long participantSequence) throws IOException {
-        List<ShardChain> chains = List.of(new ShardChain(0, 0, homeSequence, List.of(), null, 0), new ShardChain(1, 0, participantSequence, List.of(), null, 0));
-        archive.writePoint(new PointName(number, number, kind), new RestorePoint(1, FormatLevels.BACKUP, List.of(), chains, List.of(), 0));
+    private void writePoint(int number, PointName.Kind kind, long homeSequence, long participantSequence)
+            throws IOException {
+        List<ShardChain> chains = List.of(
+                new ShardChain(0, 0, homeSequence, List.of(), null, 0),
+                new ShardChain(1, 0, participantSequence, List.of(), null, 0));
+        archive.writePoint(
+                new PointName(number, number, kind),
+                new RestorePoint(1, FormatLevels.BACKUP, List.of(), chains, List.of(), 0));
     }
 
     private final class ShardRecorder implements HistoryReader.Listener {
         @Override
-        public void handleEntry(FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+        public void handleEntry(
+                FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
             deliveredShardIds.add(position.shardId());
         }
 

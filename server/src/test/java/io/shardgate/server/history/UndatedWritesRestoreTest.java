@@ -39,7 +39,9 @@ class UndatedWritesRestoreTest {
             return;
         }
 
-        assertThat(history.readKeys()).as("the keys at a time before their deletion").hasSize(1);
+        assertThat(history.readKeys())
+                .as("the keys at a time before their deletion")
+                .hasSize(1);
     }
 
     private void archiveWrite(long uploaderTimeMillis, String commandLine) throws IOException {
