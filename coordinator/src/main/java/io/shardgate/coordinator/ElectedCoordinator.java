@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -188,6 +189,10 @@ final class ElectedCoordinator {
                 backups.handleMessage(sender, reply);
                 restore.handleMessage(reply);
             }
+            case ReceiptMessage.ReceiptReply reply -> {
+                recoveries.transactionChecks.handleReply(reply);
+                adminService.handleStateChange();
+            }
             case Holdings holdings -> recoveries.handleHoldings(holdings);
             case RecoveryMessage.TermHistoryReply reply -> recoveries.appointmentRepair.handleReply(reply);
             case FaultReply reply -> handleFaultReply(sender, reply);
@@ -288,6 +293,7 @@ final class ElectedCoordinator {
     private void runTick() {
         placement.handleTick();
         outages.reportIfDue();
+        recoveries.receiptRetention.handleTick();
         context.scheduleTask(PlacementManager.TICK_MILLIS, this::runTick);
     }
 

@@ -1,5 +1,7 @@
 package io.shardgate.storage;
 
+import io.shardgate.storage.recovery.ReceiptService;
+import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -91,6 +93,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final LogRotation logRotation;
     private final PoolUpdater pools;
     private final RecoveryService recovery;
+    private final ReceiptService receipts;
     private final BackupService backup;
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
@@ -124,6 +127,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);
         this.recovery = new RecoveryService(context, data, roles);
+        this.receipts = new ReceiptService(data, roles, requests);
         this.reporter = new StatusReporter(context, data, roles);
         this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
@@ -196,6 +200,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case PingReply reply -> timings.handlePingReply(sender, reply);
             case BackupMessage request -> backup.handleMessage(sender, request, moves);
             case RepairMessage repair -> repairs.handleMessage(sender, repair);
+            case ReceiptMessage request -> receipts.handleMessage(sender, request);
             case RecoveryMessage request -> recovery.handleMessage(sender, request);
             case MoveMessage move when !isForThisGroup(move) -> {}
             case ExportRequest request -> exports.handleRequest(sender, request);

@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.local.AddGroupCommand;
 import io.shardgate.cli.local.ClusterUpCommand;
 import io.shardgate.cli.local.DirectoryOption;
@@ -92,6 +93,15 @@ public final class ClusterCommand {
         restore.assignClusterId(clusterId);
         admin.printSummary(
                 "Restored " + dataDirectories + " into clusterId=" + clusterId + "; now start their storage nodes");
+    }
+
+    @Command(name = "check-trades", description = "List the trades that forced recoveries have left half done.")
+    void checkTrades(@Mixin AdminOptions admin) {
+        TradeReport trades = TradeReport.checkTrades(admin);
+        admin.printResult(trades.addJson(Output.createObject()), trades.formatText());
+        if (!trades.problem().isEmpty()) {
+            throw new CliException("the list is incomplete: " + trades.problem());
+        }
     }
 
     @Command(name = "init", description = "Fix the shard count, and spread the shards over the groups added so far.")

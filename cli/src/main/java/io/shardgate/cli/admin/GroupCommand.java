@@ -123,10 +123,12 @@ public final class GroupCommand {
             return;
         }
         System.err.println(RecoveryReport.formatText(preview) + "\n");
-        admin.executeAndPrint(new AdminCommand.RecoverGroup(
+        String summary = admin.executeCommand(new AdminCommand.RecoverGroup(
                 group.id,
                 Objects.requireNonNullElse(memberIds, List.of()),
                 Objects.requireNonNullElse(shardIds, List.of()),
-                preview.shards()));
+                preview.shards()), AdminResult.Done.class).summary();
+        TradeReport trades = TradeReport.checkTrades(admin);
+        admin.printResult(trades.addJson(Output.createObject().put("summary", summary)), summary + "\n" + trades.formatText());
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.commands.transaction;
 
+import java.util.Objects;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
@@ -16,10 +17,10 @@ import java.util.OptionalInt;
 
 /**
  * The keys of {@link RowTables#TRANSACTIONS}: the table, the slot in 2 bytes, the kind of row and the attempt ID. The table's first key
- * is an empty <em>marker</em>, which a shard has from its first transaction on.
+ * is a <em>marker</em>, which a shard has from its first transaction on. It is empty, or holds the watermark of the {@link Receipts}.
  */
 public final class TransactionRows {
-    private static final byte[] MARKER_KEY = RowTables.createStartKey(RowTables.TRANSACTIONS);
+    static final byte[] MARKER_KEY = RowTables.createStartKey(RowTables.TRANSACTIONS);
     private static final byte INTENT = 'I';
     private static final byte DECISION = 'D';
     private static final int KIND_OFFSET = 1 + Short.BYTES;
@@ -43,7 +44,7 @@ public final class TransactionRows {
     }
 
     public static void saveMarker(RowBuffer rows) {
-        rows.putRow(MARKER_KEY, new byte[0]);
+        rows.putRow(MARKER_KEY, Objects.requireNonNullElse(rows.copyRow(MARKER_KEY), new byte[0]));
     }
 
     /** Returns whether {@code change} of this table stores a decision or deletes an intent. Only such a write applies a transaction's steps. */

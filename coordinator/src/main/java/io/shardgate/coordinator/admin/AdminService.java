@@ -227,6 +227,7 @@ public final class AdminService {
     private static boolean isQuery(AdminCommand command) {
         return switch (command) {
             case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _ -> true;
+            case AdminCommand.CheckTransactions _ -> true;
             case GetBalancer _, PreviewBalancer _, AdminCommand.GetBackup _, RestoreCluster _ -> true;
             default -> false;
         };
@@ -266,6 +267,7 @@ public final class AdminService {
             case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);
             case RestoreCluster restore -> recovery.confirmRestore(restore);
             case PreviewRecovery preview -> recovery.previewRecovery(preview);
+            case AdminCommand.CheckTransactions check -> recovery.checkTransactions(requestId, check);
             case CheckStop check -> maintenance.checkStop(requestId, check);
             case ResolveShard resolve -> disputes.resolveShard(requestId, resolve);
             case SetLag lag -> maintenance.setLag(requestId, lag);
@@ -294,7 +296,7 @@ public final class AdminService {
             case AdminCommand.RestoreArchive _, AdminCommand.SplitShard _ -> true;
             case AdminCommand.RebalanceGroups _ -> true;
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
-            case ResolveShard _, ResumeGroups _ -> true;
+            case ResolveShard _, ResumeGroups _, AdminCommand.CheckTransactions _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
             case SetLinkFault _, AddPool _, BindPool _ -> true;
             default -> false;

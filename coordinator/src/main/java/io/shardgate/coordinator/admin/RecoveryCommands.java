@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.admin.AdminCommand.CheckTransactions;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.GroupSupervisors;
@@ -70,6 +71,11 @@ public final class RecoveryCommands {
         RecoveryPreview preview = recovery.findPreview();
         recovery.discardPreview();
         return toResult(preview);
+    }
+
+    AdminResult checkTransactions(long requestId, CheckTransactions command) throws AdminCommandException {
+        requireInitialized();
+        return recoveries.transactionChecks.checkPage(requestId, command.cursor());
     }
 
     private static AdminResult toResult(@Nullable RecoveryPreview preview) {

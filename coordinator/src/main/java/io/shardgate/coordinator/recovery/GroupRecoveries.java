@@ -24,6 +24,8 @@ public final class GroupRecoveries {
     private final MoveTracker tracker;
     public final UnknownGroupSurvey unknownGroupSurvey;
     public final AppointmentRepair appointmentRepair;
+    public final TransactionChecks transactionChecks;
+    public final ReceiptRetention receiptRetention;
     private final Map<Group, GroupRecovery> recoveriesByGroup = new LinkedHashMap<>();
     /** Routers report these, possibly before empty coordinators know the group. */
     private final Map<MemberKey, LogPosition> commitsByPrimary = new HashMap<>();
@@ -34,6 +36,8 @@ public final class GroupRecoveries {
         this.tracker = tracker;
         this.unknownGroupSurvey = new UnknownGroupSurvey(context, state);
         this.appointmentRepair = new AppointmentRepair(state);
+        this.transactionChecks = new TransactionChecks(context, state);
+        this.receiptRetention = new ReceiptRetention(context, state);
     }
 
     public GroupRecovery getRecovery(Group group) {

@@ -1,5 +1,7 @@
 package io.shardgate.core.admin;
 
+import org.jspecify.annotations.Nullable;
+import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.RestoreSource;
@@ -291,4 +293,8 @@ public sealed interface AdminCommand {
     /** Allows or forbids splits by the balancer, and returns {@link AdminResult.Balancer}. */
     @Tag(value = 521, level = 4)
     record SetAutomaticSplits(@Tag(1) boolean isEnabled) implements AdminCommand {}
+
+    /** Checks the next receipts of one shard, and returns {@link AdminResult.LostParts}. Without {@code cursor}, that has the first cursor of each shard. */
+    @Tag(value = 560, level = 5)
+    record CheckTransactions(@Tag(1) @Nullable ReceiptCursor cursor) implements AdminCommand {}
 }

@@ -1,5 +1,7 @@
 package io.shardgate.core.admin;
 
+import io.shardgate.core.topology.TransactionPart;
+import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.codec.Tag;
 import java.util.List;
 
@@ -45,4 +47,17 @@ public sealed interface AdminResult {
 
     @Tag(430)
     record Restored(@Tag(1) long clusterId) implements AdminResult {}
+
+    /**
+     * @param nextCursors what remains to be checked in place of the command's cursor
+     * @param uncheckedShardIds the shards that have not answered
+     * @param watermarkMillis the attempts before this time may have no receipts
+     */
+    @Tag(560)
+    record LostParts(
+            @Tag(1) List<TransactionPart> parts,
+            @Tag(2) List<ReceiptCursor> nextCursors,
+            @Tag(3) List<Integer> uncheckedShardIds,
+            @Tag(4) long watermarkMillis)
+            implements AdminResult {}
 }

@@ -45,6 +45,9 @@ public final class FormatLevels {
     /** The first level at which the log entry of a write has its time. */
     public static final int WRITE_TIMES = 5;
 
+    /** The first level at which each side of a committed transaction keeps a receipt. */
+    public static final int TRANSACTION_RECEIPTS = 5;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

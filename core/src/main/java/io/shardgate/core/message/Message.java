@@ -9,7 +9,7 @@ public sealed interface Message
                 FaultMessage,
                 MapMessage,
                 MoveMessage,
-                RecoveryMessage,
+                ReceiptMessage, RecoveryMessage,
                 RepairMessage,
                 ReplicationMessage,
                 SurveyMessage,

@@ -40,6 +40,9 @@ public final class RowTables {
     /** The intents and decisions of transactions on several slots. */
     public static final byte TRANSACTIONS = 'X';
 
+    /** What the parts of committed transactions leave behind. It follows the decisions, which become receipts. */
+    public static final byte RECEIPTS = 'Y';
+
     private RowTables() {}
 
     /** Returns whether the row is in the format of {@link FieldRows}. */

@@ -147,9 +147,19 @@ final class StoreCompactor {
 
     /** Returns whether the table files are free of every deleted or overwritten row that was flushed before the call. */
     boolean removeAllGarbage() throws RocksDBException {
+        return waitUntilGarbageIsUnused() && compactAllFiles();
+    }
+
+    /** Like {@link #removeAllGarbage}, for the rows of {@code table}. */
+    boolean removeGarbage(byte table) throws RocksDBException {
+        return waitUntilGarbageIsUnused() && compactRange(RowTables.createStartKey(table), RowTables.createEndKey(table));
+    }
+
+    /** Returns false if a snapshot still retains rows that were deleted before the call. */
+    private boolean waitUntilGarbageIsUnused() throws RocksDBException {
         long sequenceNumber = database.getLatestSequenceNumber();
         waitForEarlierSnapshots();
-        return !hasSnapshotBefore(sequenceNumber) && compactAllFiles();
+        return !hasSnapshotBefore(sequenceNumber);
     }
 
     private Garbage estimateGarbage() throws RocksDBException {

@@ -1,5 +1,8 @@
 package io.shardgate.disk.store;
 
+import org.rocksdb.RocksDBException;
+import org.jspecify.annotations.Nullable;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import java.util.Arrays;
 import org.rocksdb.RocksDB;
@@ -16,6 +19,11 @@ final class StorePurger {
     private static final byte[] REQUEST_KEY = RowTables.createStartKey(RowTables.PURGE_REQUEST);
     private static final byte[] PROOF_KEY = RowTables.createSuccessor(SequenceRow.KEY);
 
+    /** It changes when receipts are discarded. Those name keys of other shards, which may have been erased. */
+    private static final byte[] RECEIPT_WATERMARK_KEY = RowTables.createStartKey(RowTables.TRANSACTIONS);
+
+    private static final byte[] RECEIPT_PROOF_KEY = RowTables.createSuccessor(PROOF_KEY);
+
     private final StoreContext context;
     private final StoreCalls calls;
     private final StoreWriter writer;
@@ -31,26 +39,51 @@ final class StorePurger {
         this.compactor = compactor;
     }
 
+    static boolean isPurgeRequest(RowChange change) {
+        return change.key()[0] == RowTables.PURGE_REQUEST
+                || (change.key()[0] == RowTables.RECEIPTS && change.kind() == RowChange.Kind.DISCARD_RANGE);
+    }
+
     /** Schedules another attempt if a snapshot retains deleted rows, or the volume lacks the space. */
     void purgeIfRequested() {
         calls.runBackgroundOperation(() -> {
             RocksDB database = calls.getDatabase();
-            byte[] request = database.get(REQUEST_KEY);
-            if (request == null || Arrays.equals(request, database.get(PROOF_KEY))) {
-                return;
+            byte[] request = findOpenRequest(REQUEST_KEY, PROOF_KEY);
+            if (request != null) {
+                RecordSplitter.deleteOrphanedParts(database, context.resources().getWriteOptions());
+                flushRows();
+                if (finishPurge(compactor.removeAllGarbage(), PROOF_KEY, request)) {
+                    LOGGER.info("Purged the erased rows of store={}", database.getName());
+                }
             }
-            WriteOptions options = context.resources().getWriteOptions();
-            RecordSplitter.deleteOrphanedParts(database, options);
-            folder.requestSnapshot();
-            writer.flushRows();
-            if (!compactor.removeAllGarbage()) {
-                context.maintenance().schedulePurge();
-                return;
+            byte[] watermark = findOpenRequest(RECEIPT_WATERMARK_KEY, RECEIPT_PROOF_KEY);
+            if (watermark != null) {
+                flushRows();
+                boolean _ = finishPurge(compactor.removeGarbage(RowTables.RECEIPTS), RECEIPT_PROOF_KEY, watermark);
             }
-            database.put(options, PROOF_KEY, request);
-            folder.requestSnapshot();
-            writer.flushRows();
-            LOGGER.info("Purged the erased rows of store={}", database.getName());
         });
+    }
+
+    private byte @Nullable [] findOpenRequest(byte[] requestKey, byte[] proofKey) throws RocksDBException {
+        byte[] request = calls.getDatabase().get(requestKey);
+        return request == null || request.length == 0 || Arrays.equals(request, calls.getDatabase().get(proofKey))
+                ? null
+                : request;
+    }
+
+    /** Returns {@code isComplete}. */
+    private boolean finishPurge(boolean isComplete, byte[] proofKey, byte[] request) throws RocksDBException {
+        if (isComplete) {
+            calls.getDatabase().put(context.resources().getWriteOptions(), proofKey, request);
+            flushRows();
+        } else {
+            context.maintenance().schedulePurge();
+        }
+        return isComplete;
+    }
+
+    private void flushRows() throws RocksDBException {
+        folder.requestSnapshot();
+        writer.flushRows();
     }
 }

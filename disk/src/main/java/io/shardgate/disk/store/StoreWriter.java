@@ -67,7 +67,7 @@ final class StoreWriter {
         sizes.markStale();
         maintenance.recordWrite(encodedBatch.length);
         maintenance.scheduleCleanup();
-        if (changes.stream().anyMatch(change -> change.key()[0] == RowTables.PURGE_REQUEST)) {
+        if (changes.stream().anyMatch(StorePurger::isPurgeRequest)) {
             maintenance.schedulePurge();
         }
     }

@@ -196,7 +196,7 @@ final class ReplicaCache {
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
             cache.removeRecord(replicaId, key, next.keyHash);
-        } else if (!RowTables.isRequestRecord(key) && key[0] != RowTables.DEADLINES) {
+        } else if (!RowTables.isRequestRecord(key) && key[0] != RowTables.DEADLINES && key[0] != RowTables.RECEIPTS) {
             cache.putRecord(replicaId, key, next.keyHash, Records.applyChange(null, false, change));
         }
         return change;
@@ -218,6 +218,7 @@ final class ReplicaCache {
     /** Caches a row that a worker has read from the store, unless the cache has it. Returns the size of what it has copied. */
     int installRow(RowKey key, LoadedRows loadedRows, TailIndex tail) {
         if (RowTables.isRequestRecord(key.bytes())
+ || key.bytes()[0] == RowTables.RECEIPTS
                 || isForeign(key.bytes())
                 || cache.hasRow(replicaId, key.bytes(), key.hash())) {
             return 0;

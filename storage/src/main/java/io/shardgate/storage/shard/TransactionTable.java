@@ -20,13 +20,13 @@ public final class TransactionTable {
 
     private final Map<RowKey, Row> rowsByKey = new LinkedHashMap<>();
     private final Environment environment;
-    private boolean hasMarker;
+    private byte @Nullable [] marker;
     private long lastSequence;
 
     TransactionTable(Environment environment, OpenedStore store) {
         this.environment = environment;
         store.transactionRows().forEach(this::applyChange);
-        lastSequence = hasMarker ? store.snapshot().getSequence() : 0;
+        lastSequence = marker != null ? store.snapshot().getSequence() : 0;
     }
 
     /** Returns the intents and decisions, oldest first. */
@@ -48,7 +48,7 @@ public final class TransactionTable {
 
     void applyChange(RowChange change) {
         if (TransactionRows.isMarker(change.key())) {
-            hasMarker = true;
+            marker = change.value();
         } else if (change.kind() == RowChange.Kind.DELETE) {
             rowsByKey.remove(new RowKey(change.key()));
         } else {
@@ -59,7 +59,7 @@ public final class TransactionTable {
     @Nullable
     ByteBuffer findRecord(byte[] key, long keyHash) {
         if (TransactionRows.isMarker(key)) {
-            return hasMarker ? ByteBuffer.allocate(0) : null;
+            return marker == null ? null : ByteBuffer.wrap(marker);
         }
         Row row = rowsByKey.get(new RowKey(key, keyHash));
         return row == null ? null : ByteBuffer.wrap(row.value);

@@ -1,0 +1,89 @@
+package io.shardgate.cli.admin;
+
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.cli.text.Output;
+import io.shardgate.cli.text.Table;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.TransactionCheck;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.topology.TransactionPart;
+import io.shardgate.protocol.RequestIds;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The trades that forced recoveries have left half done.
+ *
+ * @param problem why the list may be incomplete; empty if it is complete
+ */
+record TradeReport(TransactionCheck check, String problem) {
+    private static final TransactionCheck NO_CHECK = new TransactionCheck(List.of(), List.of(), 0);
+
+    /** A failure becomes the report's problem, because the recovery before it has succeeded. */
+    static TradeReport checkTrades(AdminOptions admin) {
+        try (AdminSession session = admin.openSession()) {
+            int formatLevel = session.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class).status().formatLevel();
+            if (formatLevel < FormatLevels.TRANSACTION_RECEIPTS) {
+                return new TradeReport(
+                        NO_CHECK, formatLevel < FormatLevels.TRANSACTIONS ? "" : "formatLevel=" + formatLevel + " keeps no receipts of trades");
+            }
+            TransactionCheck check =
+                    TransactionCheck.checkAllShards(command -> session.executeCommand(command, AdminResult.LostParts.class));
+            return new TradeReport(
+                    check,
+                    check.uncheckedShardIds().isEmpty()
+                            ? ""
+                            : "the shards " + check.uncheckedShardIds() + " have not answered; run 'cluster check-trades' when they serve");
+        } catch (CliException e) {
+            return new TradeReport(NO_CHECK, e.getMessage() + "; run 'cluster check-trades'");
+        }
+    }
+
+    /** Adds the report's fields to {@code output}, and returns that. */
+    ObjectNode addJson(ObjectNode output) {
+        ArrayNode trades = output.putArray("halfDoneTrades");
+        for (TransactionPart part : check.lostParts()) {
+            ArrayNode otherKeys = trades.addObject()
+                    .put("attemptId", decodeText(part.attemptId()))
+                    .put("timeMillis", getTimeMillis(part))
+                    .put("lostKey", decodeText(part.key()))
+                    .putArray("otherKeys");
+            part.otherKeys().forEach(key -> otherKeys.add(decodeText(key)));
+        }
+        return output.put("tradesCheckedSinceMillis", check.watermarkMillis()).put("tradeCheckProblem", problem);
+    }
+
+    String formatText() {
+        List<String> lines = new ArrayList<>();
+        for (TransactionPart part : check.lostParts()) {
+            lines.add(Table.escapeControlCharacters("Half-done trade " + decodeText(part.attemptId()) + " at "
+                    + Instant.ofEpochMilli(getTimeMillis(part)) + ": lostKey=" + decodeText(part.key()) + " otherKeys="
+                    + part.otherKeys().stream().map(TradeReport::decodeText).toList()));
+        }
+        if (!problem.isEmpty()) {
+            lines.add("The list of half-done trades is INCOMPLETE: " + problem);
+        } else if (lines.isEmpty()) {
+            lines.add("Found no half-done trade");
+        }
+        if (check.watermarkMillis() > 0) {
+            lines.add("Trades before " + Instant.ofEpochMilli(check.watermarkMillis())
+                    + " were not checked, because every member had them. The list is incomplete if a disk was restored"
+                    + " from an older copy, or a shard was abandoned.");
+        }
+        return String.join("\n", lines);
+    }
+
+    private static long getTimeMillis(TransactionPart part) {
+        return RequestIds.findTimeMillis(part.attemptId()).orElse(0);
+    }
+
+    private static String decodeText(byte[] bytes) {
+        return new String(bytes, UTF_8);
+    }
+}

@@ -1,0 +1,179 @@
+package io.shardgate.commands.transaction;
+
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.core.topology.TransactionPart;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.CommitDecision;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of {@link RowTables#RECEIPTS}: the table, the attempt's time in 6 bytes, the slot in 2, and the attempt ID. Invariant: from the
+ * watermark on, each part of a committed attempt has an intent, a decision or a receipt, unless a forced recovery has lost it.
+ */
+public final class Receipts {
+    /** The first byte of a row. A {@link CommitDecision} follows, which at a participant has only that participant. */
+    public enum Role {
+        HOME('H'),
+        WRITER('W'),
+        /** A participant without write steps. Its transaction may need no decision. */
+        READER('R');
+
+        private final byte code;
+
+        Role(char code) {
+            this.code = (byte) code;
+        }
+    }
+
+    /** @param nextKey null at the end of the shard */
+    public record Page(List<TransactionPart> parts, byte @Nullable [] nextKey, long watermarkMillis) {}
+
+    private static final int MAX_PAGE_ROW_COUNT = 2_000;
+    private static final int MAX_PAGE_BYTES = 256 << 10;
+    private static final int TIME_SHIFT = Short.SIZE;
+    private static final int ATTEMPT_OFFSET = 1 + Long.BYTES;
+    private static final byte[] END_KEY = RowTables.createEndKey(RowTables.RECEIPTS);
+
+    private Receipts() {}
+
+    /** Reads no row outside memory. */
+    public static void saveReceipt(RowBuffer rows, int slot, byte[] attemptId, Role role, byte[] encodedDecision) {
+        if (isRetained(attemptId, rows.copyRow(TransactionRows.MARKER_KEY))) {
+            rows.putUncachedRow(
+                    createKey(slot, attemptId),
+                    ByteBuffer.allocate(1 + encodedDecision.length).put(role.code).put(encodedDecision).array());
+        }
+    }
+
+    /** Returns the encoded decision that the home in {@code slot} has replaced with a receipt, if it has. */
+    public static byte @Nullable [] findDecision(RowBuffer rows, int slot, byte[] attemptId) {
+        byte[] row = isRetained(attemptId, rows.copyRow(TransactionRows.MARKER_KEY))
+                ? rows.copyRow(createKey(slot, attemptId))
+                : null;
+        return row == null || row[0] != Role.HOME.code ? null : Arrays.copyOfRange(row, 1, row.length);
+    }
+
+    public static boolean hasReceiptBefore(RowReader rows, long timeMillis) {
+        long watermarkMillis = decodeWatermark(rows.getRow(TransactionRows.MARKER_KEY));
+        List<byte[]> keys = new ArrayList<>();
+        if (watermarkMillis < timeMillis) {
+            rows.scanRows(createBound(watermarkMillis), createBound(timeMillis), (key, _) -> !keys.add(key));
+        }
+        return !keys.isEmpty();
+    }
+
+    /** Returns the entry that frees the receipts of the attempts before {@code timeMillis}, if that raises the watermark. */
+    public static List<RowChange> discardReceipts(RecordReader reader, long timeMillis) {
+        RowBuffer rows = new RowBuffer(reader, true);
+        long watermarkMillis = decodeWatermark(rows.copyRow(TransactionRows.MARKER_KEY));
+        if (watermarkMillis < timeMillis) {
+            rows.discardRange(createBound(watermarkMillis), createBound(timeMillis));
+            rows.putRow(
+                    TransactionRows.MARKER_KEY,
+                    ByteBuffer.allocate(Long.BYTES).putLong(timeMillis).array());
+        }
+        return rows.collectChanges();
+    }
+
+    /** Returns the other parts that the decisions and receipts of {@code slots} name, from {@code fromKey} on. */
+    public static Page listOtherParts(RowReader rows, SlotRange slots, byte[] fromKey) {
+        List<TransactionPart> parts = new ArrayList<>();
+        List<byte[]> keys = new ArrayList<>();
+        long[] byteCount = {0};
+        byte[] firstKey = fromKey.length == 0 ? RowTables.createSuccessor(TransactionRows.MARKER_KEY) : fromKey;
+        rows.scanRows(firstKey, END_KEY, (key, row) -> {
+            int formerCount = parts.size();
+            addOtherParts(key, row, slots, parts);
+            byteCount[0] += (long) (parts.size() - formerCount) * (key.length + row.length);
+            keys.add(key);
+            return keys.size() < MAX_PAGE_ROW_COUNT && byteCount[0] < MAX_PAGE_BYTES;
+        });
+        boolean isFull = keys.size() >= MAX_PAGE_ROW_COUNT || byteCount[0] >= MAX_PAGE_BYTES;
+        return new Page(
+                parts,
+                isFull ? RowTables.createSuccessor(keys.getLast()) : null,
+                decodeWatermark(rows.getRow(TransactionRows.MARKER_KEY)));
+    }
+
+    /** Returns those of {@code parts} that have no row. A part whose intent remains will be applied from the home's receipt. */
+    public static Page listMissingParts(RowReader rows, List<TransactionPart> parts) {
+        byte[] marker = rows.getRow(TransactionRows.MARKER_KEY);
+        return new Page(
+                parts.stream()
+                        .filter(part -> isRetained(part.attemptId(), marker) && !hasRow(rows, part))
+                        .toList(),
+                null,
+                decodeWatermark(marker));
+    }
+
+    private static boolean hasRow(RowReader rows, TransactionPart part) {
+        int slot = Slots.computeSlot(part.key());
+        return Stream.of(
+                        createKey(slot, part.attemptId()),
+                        TransactionRows.createIntentKey(slot, part.attemptId()),
+                        TransactionRows.createDecisionKey(slot, part.attemptId()))
+                .anyMatch(key -> rows.getRow(key) != null);
+    }
+
+    private static void addOtherParts(byte[] key, byte[] row, SlotRange slots, List<TransactionPart> parts) {
+        if (key[0] == RowTables.TRANSACTIONS) {
+            if (TransactionRows.isDecision(key) && !TransactionRows.isForeign(key, slots)) {
+                addParticipants(TransactionRows.copyAttemptId(key), CommitDecision.decodeValue(row), parts);
+            }
+        } else if (slots.containsSlot((short) ByteBuffer.wrap(key).getLong(1))) {
+            byte[] attemptId = Arrays.copyOfRange(key, ATTEMPT_OFFSET, key.length);
+            CommitDecision decision = CommitDecision.decodeValue(Arrays.copyOfRange(row, 1, row.length));
+            if (row[0] == Role.HOME.code) {
+                addParticipants(attemptId, decision, parts);
+            } else if (row[0] == Role.WRITER.code) {
+                parts.add(new TransactionPart(attemptId, decision.homeKey(), decision.listParticipantKeys()));
+            }
+        }
+    }
+
+    private static void addParticipants(byte[] attemptId, CommitDecision decision, List<TransactionPart> parts) {
+        List<byte[]> participantKeys = decision.listParticipantKeys();
+        for (int index = 0; index < participantKeys.size(); index++) {
+            List<byte[]> otherKeys = new ArrayList<>(participantKeys);
+            otherKeys.remove(index);
+            otherKeys.addFirst(decision.homeKey());
+            parts.add(new TransactionPart(attemptId, participantKeys.get(index), otherKeys));
+        }
+    }
+
+    /** No command may read or write a discarded range. */
+    private static boolean isRetained(byte[] attemptId, byte @Nullable [] marker) {
+        return getTimeMillis(attemptId) >= decodeWatermark(marker);
+    }
+
+    private static long decodeWatermark(byte @Nullable [] marker) {
+        return marker == null || marker.length == 0 ? 0 : ByteBuffer.wrap(marker).getLong();
+    }
+
+    private static long getTimeMillis(byte[] attemptId) {
+        return RequestIds.findTimeMillis(attemptId).orElse(0);
+    }
+
+    private static byte[] createKey(int slot, byte[] attemptId) {
+        return ByteBuffer.allocate(ATTEMPT_OFFSET + attemptId.length)
+                .put(RowTables.RECEIPTS)
+                .putLong(getTimeMillis(attemptId) << TIME_SHIFT | slot)
+                .put(attemptId)
+                .array();
+    }
+
+    private static byte[] createBound(long timeMillis) {
+        return ByteBuffer.allocate(ATTEMPT_OFFSET).put(RowTables.RECEIPTS).putLong(timeMillis << TIME_SHIFT).array();
+    }
+}

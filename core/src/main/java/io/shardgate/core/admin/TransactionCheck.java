@@ -1,0 +1,53 @@
+package io.shardgate.core.admin;
+
+import io.shardgate.core.admin.AdminCommand.CheckTransactions;
+import io.shardgate.core.admin.AdminResult.LostParts;
+import io.shardgate.core.topology.ReceiptCursor;
+import io.shardgate.core.topology.TransactionPart;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+/**
+ * The result of {@link CheckTransactions} for all shards.
+ *
+ * @param lostParts in the order of their attempts' times
+ * @param uncheckedShardIds unless this is empty, {@code lostParts} may be incomplete
+ * @param watermarkMillis the attempts before this time were not checked
+ */
+public record TransactionCheck(List<TransactionPart> lostParts, List<Integer> uncheckedShardIds, long watermarkMillis) {
+    public static TransactionCheck checkAllShards(Function<CheckTransactions, LostParts> executor) {
+        Map<String, TransactionPart> partsByName = new TreeMap<>();
+        Set<Integer> uncheckedShardIds = new TreeSet<>();
+        long watermarkMillis = 0;
+        Deque<ReceiptCursor> cursors = new ArrayDeque<>(executor.apply(new CheckTransactions(null)).nextCursors());
+        while (!cursors.isEmpty()) {
+            LostParts page = executor.apply(new CheckTransactions(cursors.removeFirst()));
+            for (TransactionPart part : page.parts()) {
+                partsByName.merge(
+                        new String(part.attemptId(), ISO_8859_1) + new String(part.key(), ISO_8859_1),
+                        part,
+                        TransactionCheck::mergeParts);
+            }
+            cursors.addAll(page.nextCursors());
+            uncheckedShardIds.addAll(page.uncheckedShardIds());
+            watermarkMillis = Math.max(watermarkMillis, page.watermarkMillis());
+        }
+        return new TransactionCheck(List.copyOf(partsByName.values()), List.copyOf(uncheckedShardIds), watermarkMillis);
+    }
+
+    /** Each participant of a lost home names only its own key. */
+    private static TransactionPart mergeParts(TransactionPart first, TransactionPart second) {
+        Set<byte[]> otherKeys = new TreeSet<>(Arrays::compareUnsigned);
+        otherKeys.addAll(first.otherKeys());
+        otherKeys.addAll(second.otherKeys());
+        return new TransactionPart(first.attemptId(), first.key(), List.copyOf(otherKeys));
+    }
+}

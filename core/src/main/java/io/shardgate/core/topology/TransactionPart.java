@@ -1,0 +1,12 @@
+package io.shardgate.core.topology;
+
+import io.shardgate.core.codec.Tag;
+import java.util.List;
+
+/**
+ * One slot's part of a transaction that has taken effect in another slot.
+ *
+ * @param key a key of this part
+ * @param otherKeys a key of each other part that is known
+ */
+public record TransactionPart(@Tag(1) byte[] attemptId, @Tag(2) byte[] key, @Tag(3) List<byte[]> otherKeys) {}

@@ -1,0 +1,121 @@
+package io.shardgate.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.TransactionCheck;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.simulator.cluster.StorageHost;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.shardgate.simulator.runtime.Fault;
+
+/** Group 0 is recovered long after its trades with group 1 were confirmed and their decisions deleted. */
+class HalfDoneTradeTest extends RecoveryFixture {
+    private static final long CONFIRMATION_MILLIS = 5_000;
+
+    private final String otherKey =
+            scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
+
+    HalfDoneTradeTest() {
+        super(2, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkNamesOnlyTheTradeWhosePartWasLost(boolean isHomeLost) {
+        runTrade(isHomeLost);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        runTrade(isHomeLost);
+        scenario.runForMillis(CONFIRMATION_MILLIS);
+
+        recoverFrom(survivor, lag);
+        runTrade(isHomeLost);
+
+        assertOneLostPart();
+    }
+
+    @Test
+    void checkFindsTheTradeAfterSplitsOfBothShards() {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        runTrade(false);
+        scenario.runForMillis(CONFIRMATION_MILLIS);
+        recoverFrom(survivor, lag);
+        scenario.cluster.waitUntilHealthy();
+
+        List.of(0, 1).forEach(shardId -> scenario.cluster.runCommand(new AdminCommand.SplitShard(shardId), AdminResult.class));
+
+        assertThat(scenario.cluster.fetchStatus().shards()).hasSize(4);
+        assertOneLostPart();
+    }
+
+    @Test
+    void intentThatHasSurvivedWithoutItsResolutionIsApplied() {
+        Fault delay = scenario.network.dropMessages(TradeFixture.isCommand(CommandType.TXNRESOLVE));
+        runTrade(false);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        delay.endFault();
+        scenario.runForMillis(2 * CONFIRMATION_MILLIS);
+
+        recoverFrom(survivor, lag);
+
+        assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + key + " " + otherKey)))
+                .hasToString("[traded, traded]");
+        assertThat(checkTransactions().lostParts()).isEmpty();
+    }
+
+    @Test
+    void checkNamesTheShardsThatDoNotAnswer() {
+        runTrade(true);
+        scenario.cluster.getGroupHosts(1).forEach(StorageHost::killProcess);
+
+        assertThat(checkTransactions().uncheckedShardIds()).containsExactly(1);
+    }
+
+    @Test
+    void receiptsOutlastTheirRetentionOnlyWhileAMemberIsBehind() {
+        long retentionMillis = RETENTION;
+        runTrade(false);
+        scenario.runForMillis(retentionMillis + 60_000);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        runTrade(false);
+        scenario.runForMillis(retentionMillis + TimeUnit.MINUTES.toMillis(31));
+
+        recoverFrom(survivor, lag);
+
+        assertOneLostPart();
+        assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS)).hasSize(1);
+        assertThat(checkTransactions().watermarkMillis()).isPositive();
+    }
+
+    private void runTrade(boolean isHomeInGroup0) {
+        List<String> keys = isHomeInGroup0 ? List.of(key, otherKey) : List.of(otherKey, key);
+        assertThat(scenario.runCommand("TXN", "3", "SET", keys.getFirst(), "traded", "3", "SET", keys.getLast(), "traded")
+                        .isError())
+                .isFalse();
+    }
+
+    private void assertOneLostPart() {
+        TransactionCheck check = checkTransactions();
+        assertThat(check.uncheckedShardIds()).isEmpty();
+        assertThat(check.lostParts()).singleElement().satisfies(part -> {
+            assertThat(new String(part.key(), UTF_8)).isEqualTo(key);
+            assertThat(part.otherKeys()).containsExactly(otherKey.getBytes(UTF_8));
+        });
+    }
+
+    private TransactionCheck checkTransactions() {
+        return TransactionCheck.checkAllShards(
+                command -> scenario.cluster.runCommand(command, AdminResult.LostParts.class));
+    }
+}

@@ -1,0 +1,95 @@
+package io.shardgate.storage.recovery;
+
+import io.shardgate.commands.transaction.Receipts;
+import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.message.ReceiptMessage;
+import io.shardgate.core.message.ReceiptMessage.ReceiptExpiry;
+import io.shardgate.core.message.ReceiptMessage.ReceiptLookup;
+import io.shardgate.core.message.ReceiptMessage.ReceiptReply;
+import io.shardgate.core.message.ReceiptMessage.ReceiptScan;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.request.RequestHandler;
+import io.shardgate.storage.shard.LostRanges;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Answers the coordinator's questions about the {@link Receipts} of a primary's shards, from all committed writes, and frees old ones. */
+public final class ReceiptService {
+    private final MemberData data;
+    private final RoleManager roles;
+    private final RequestHandler requests;
+
+    public ReceiptService(MemberData data, RoleManager roles, RequestHandler requests) {
+        this.data = data;
+        this.roles = roles;
+        this.requests = requests;
+    }
+
+    public void handleMessage(Peer coordinator, ReceiptMessage message) {
+        switch (message) {
+            case ReceiptScan scan -> findShard(scan.cursor().shardId()).ifPresent(shard -> {
+                SlotRange slots = data.getSlots(shard.getShardId());
+                sendPage(coordinator, scan.queryId(), shard, rows -> Receipts.listOtherParts(rows, slots, scan.cursor().fromKey()));
+            });
+            case ReceiptLookup lookup -> findShard(lookup.shardId()).ifPresent(shard -> {
+                // Without a forced recovery, only a part from before the format level of receipts lacks one.
+                boolean hasLoss = new LostRanges(shard.getLostRanges()).hasLossAfter(0);
+                sendPage(coordinator, lookup.queryId(), shard, rows -> Receipts.listMissingParts(rows, hasLoss ? lookup.parts() : List.of()));
+            });
+            case ReceiptExpiry expiry -> requests.findRetentionStartMillis().ifPresent(startMillis -> discardReceipts(startMillis - expiry.ageMillis()));
+            case ReceiptReply _ -> {}
+        }
+    }
+
+    private void discardReceipts(long timeMillis) {
+        for (ShardState shard : data.state().listShards()) {
+            if (isReadable(shard)) {
+                readRows(shard.getReplica(), rows -> Receipts.hasReceiptBefore(rows, timeMillis), isDue -> {
+                    if (isDue && isReadable(shard)) {
+                        requests.logCleanup(shard, reader -> Receipts.discardReceipts(reader, timeMillis));
+                    }
+                });
+            }
+        }
+    }
+
+    private Optional<ShardState> findShard(int shardId) {
+        return Optional.ofNullable(data.state().findShard(shardId)).filter(this::isReadable);
+    }
+
+    private boolean isReadable(ShardState shard) {
+        return roles.findServingPrimary() != null && shard.getPhase().isOwner() && !shard.isDamaged();
+    }
+
+    private static void sendPage(Peer coordinator, long queryId, ShardState shard, Function<RowReader, Receipts.Page> reader) {
+        readRows(shard.getReplica(), reader, page -> coordinator.sendMessage(
+                new ReceiptReply(queryId, shard.getShardId(), page.parts(), page.nextKey(), page.watermarkMillis())));
+    }
+
+    /** {@code callback} does not run if the store is damaged. */
+    private static <T> void readRows(ShardReplica replica, Function<RowReader, T> reader, Consumer<T> callback) {
+        replica.retainStore();
+        replica.openSnapshot(opened -> {
+            opened.ifPresent(snapshot -> replica.getHandle()
+                    .runTask(WorkerLane.READ, _ -> Optional.of(readAndClose(snapshot, reader)), result -> result.ifPresent(callback)));
+            replica.releaseStore();
+        });
+    }
+
+    private static <T> T readAndClose(StoreSnapshot snapshot, Function<RowReader, T> reader) {
+        try {
+            return reader.apply(snapshot);
+        } finally {
+            snapshot.closeSnapshot();
+        }
+    }
+}
