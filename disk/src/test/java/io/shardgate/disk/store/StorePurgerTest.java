@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.disk.ShardStore;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,29 @@ class StorePurgerTest {
             assertThat(snapshot.getRow(KEY)).asString().isEqualTo(EMAIL);
             snapshot.closeSnapshot();
             store.getPurger().purgeIfRequested();
+        }
+        Set<String> tables = purgeAndReadTables(directory);
+
+        assertThat(tables).isNotEmpty().noneMatch(table -> table.contains(EMAIL));
+        assertThat(purgeAndReadTables(directory)).isSubsetOf(tables);
+    }
+
+    @Test
+    void discardedReceiptsLeaveTheTableFiles(@TempDir Path directory) throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            store.applyBatch(
+                    List.of(RowChange.createChange(new byte[] {RowTables.RECEIPTS, 1}, EMAIL.getBytes(ISO_8859_1))), 1);
+            store.flushStore();
+            store.applyBatch(
+                    List.of(
+                            new RowChange(
+                                    RowChange.Kind.DISCARD_RANGE,
+                                    new byte[] {RowTables.RECEIPTS, 0},
+                                    new byte[] {RowTables.RECEIPTS, 2}),
+                            RowChange.createChange(new byte[] {RowTables.TRANSACTIONS}, new byte[Long.BYTES])),
+                    2);
+            store.flushStore();
         }
         Set<String> tables = purgeAndReadTables(directory);
 
