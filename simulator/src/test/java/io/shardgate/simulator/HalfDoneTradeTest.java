@@ -1,5 +1,9 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.simulator.disk.DiskSettings;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,12 +23,14 @@ import io.shardgate.simulator.runtime.Fault;
 /** Group 0 is recovered long after its trades with group 1 were confirmed and their decisions deleted. */
 class HalfDoneTradeTest extends RecoveryFixture {
     private static final long CONFIRMATION_MILLIS = 5_000;
+    private static final long RETENTION_MILLIS = 60_000;
 
     private final String otherKey =
             scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
 
     HalfDoneTradeTest() {
-        super(2, 2);
+        super(new Scenario(1, ClusterSettings.createDefault(2, 2, 2).withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT,
+ new StorageLimits(RETENTION_MILLIS, 1 << 24, 1 << 20, 1 << 20, 1 << 24, 1 << 26)), _ -> {}));
     }
 
     @ParameterizedTest
@@ -83,13 +89,12 @@ class HalfDoneTradeTest extends RecoveryFixture {
 
     @Test
     void receiptsOutlastTheirRetentionOnlyWhileAMemberIsBehind() {
-        long retentionMillis = RETENTION;
         runTrade(false);
-        scenario.runForMillis(retentionMillis + 60_000);
+        scenario.runForMillis(2 * RETENTION_MILLIS);
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(survivor);
         runTrade(false);
-        scenario.runForMillis(retentionMillis + TimeUnit.MINUTES.toMillis(31));
+        scenario.runForMillis(TimeUnit.MINUTES.toMillis(31));
 
         recoverFrom(survivor, lag);
 
