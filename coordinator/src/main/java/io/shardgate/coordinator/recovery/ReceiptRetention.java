@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.recovery;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -14,12 +16,13 @@ import java.util.concurrent.TimeUnit;
 public final class ReceiptRetention {
     private static final long INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
-    /** The operator has this long to repeat the check after a forced recovery. One may have ended just before the election. */
+    /** The operator has this long to repeat the check once a recovered group is healthy. A recovery may have ended just before the election. */
     private static final long HOLD_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Map<Integer, Long> currentAtMillisByGroupId = new HashMap<>();
+    private final Set<Integer> recoveredGroupIds = new HashSet<>();
     private long nextExpiryMillis = HOLD_MILLIS;
 
     ReceiptRetention(CoordinatorContext context, ClusterState state) {
@@ -32,8 +35,11 @@ public final class ReceiptRetention {
         for (Group group : state.getGroups().values()) {
             if (ReportedHealth.isHealthy(group) || (group.getShardIds().isEmpty() && !group.isRebuilding())) {
                 currentAtMillisByGroupId.put(group.id, nowMillis);
+                if (recoveredGroupIds.remove(group.id)) {
+                    nextExpiryMillis = nowMillis + HOLD_MILLIS;
+                }
             } else if (group.isRecovering()) {
-                nextExpiryMillis = nowMillis + HOLD_MILLIS;
+                recoveredGroupIds.add(group.id);
             }
         }
         if (nowMillis < nextExpiryMillis) {
