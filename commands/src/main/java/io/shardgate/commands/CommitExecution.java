@@ -15,6 +15,7 @@ import io.shardgate.commands.keyspace.LimitExceededException;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.transaction.Intent;
+import io.shardgate.commands.transaction.Receipts;
 import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.RespValues;
@@ -22,6 +23,7 @@ import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
+import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.TransactionReplies;
 import java.util.ArrayList;
@@ -142,6 +144,10 @@ final class CommitExecution {
 
     private byte[] queryDecision() {
         byte[] decision = rows.copyRow(TransactionRows.createDecisionKey(command.slot(), attemptId));
+        if (decision == null && request.usesReceipts()) {
+            // A forced recovery has brought back an intent whose resolution was confirmed.
+            decision = Receipts.findDecision(rows, command.slot(), attemptId);
+        }
         if (decision != null) {
             return decision;
         }
@@ -168,16 +174,23 @@ final class CommitExecution {
         }
         rows.deleteDescribedRow(intentKey, CommitCommands.getHomeKey(intent.prepare()));
         if (isCommitted) {
-            byte[] reply = executeSteps(
-                    keyspace.withContext(intent.context()),
-                    intent.prepare().steps().stream()
-                            .filter(DataCommand::isWrite)
-                            .toList());
+            List<DataCommand> writeSteps = intent.prepare().steps().stream()
+                    .filter(DataCommand::isWrite)
+                    .toList();
+            byte[] reply = executeSteps(keyspace.withContext(intent.context()), writeSteps);
             if (!TransactionReplies.isSuccess(reply)) {
                 // The intent stays, and the cluster's status lists it.
                 rows.rollBack(0);
                 return reply;
             }
+            var participant =
+                    new CommitDecision.Participant(CommitCommands.getKey(intent.prepare()), committedSequence);
+            saveReceipt(
+                    command.slot(),
+                    attemptId,
+                    writeSteps.isEmpty() ? Receipts.Role.READER : Receipts.Role.WRITER,
+                    new CommitDecision(CommitCommands.getHomeKey(intent.prepare()), List.of(participant))
+                            .encodeValue());
         }
         // An intent of another prepare sequence is that of a resend, and not the one that has voted.
         return encodeInteger(isCommitted || isAbort ? CommitCommands.RESOLVED : confirmAbsence(committedSequence));
@@ -192,14 +205,24 @@ final class CommitExecution {
     }
 
     private byte[] forgetDecisions() {
+        rows.getBudget().removeLimits();
         byte[][] arguments = command.arguments();
         for (int index = 1; index + 1 < arguments.length; index += 2) {
-            byte[] key = TransactionRows.createDecisionKey(Slots.computeSlot(arguments[index]), arguments[index + 1]);
-            if (rows.findRecord(key) != null) {
+            int slot = Slots.computeSlot(arguments[index]);
+            byte[] key = TransactionRows.createDecisionKey(slot, arguments[index + 1]);
+            byte[] decision = rows.copyRow(key);
+            if (decision != null) {
                 rows.deleteRow(key);
+                saveReceipt(slot, arguments[index + 1], Receipts.Role.HOME, decision);
             }
         }
         return RespValues.OK;
+    }
+
+    private void saveReceipt(int slot, byte[] receiptAttemptId, Receipts.Role role, byte[] encodedDecision) {
+        if (request.usesReceipts()) {
+            Receipts.saveReceipt(rows, slot, receiptAttemptId, role, encodedDecision);
+        }
     }
 
     private byte[] executeSteps(Keyspace stepKeyspace, List<DataCommand> steps) {

@@ -23,6 +23,7 @@ public final class WriteRequest {
     private @Nullable DataCommand command;
     private long digest;
     private boolean isYielding;
+    private boolean usesReceipts;
 
     public WriteRequest(byte[] requestId, byte[][] arguments) {
         this.requestId = requestId;
@@ -117,6 +118,15 @@ public final class WriteRequest {
 
     public boolean isYielding() {
         return isYielding;
+    }
+
+    /** Needs {@link io.shardgate.core.codec.FormatLevels#TRANSACTION_RECEIPTS}. */
+    public void enableReceipts() {
+        usesReceipts = true;
+    }
+
+    boolean usesReceipts() {
+        return usesReceipts;
     }
 
     /** Throws CommandException if the arguments are not a valid write. */

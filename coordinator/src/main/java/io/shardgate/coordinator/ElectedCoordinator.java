@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -59,6 +58,7 @@ import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.SurveyMessage.ObservedCommit;

@@ -1,9 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.runtime.TimingSettings;
-import io.shardgate.simulator.disk.DiskSettings;
-import io.shardgate.simulator.cluster.StorageLimits;
-import io.shardgate.simulator.cluster.ClusterSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,13 +8,17 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskSettings;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.TimingSettings;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.shardgate.simulator.runtime.Fault;
 
 /** Group 0 is recovered long after its trades with group 1 were confirmed and their decisions deleted. */
 class HalfDoneTradeTest extends RecoveryFixture {
@@ -29,8 +29,14 @@ class HalfDoneTradeTest extends RecoveryFixture {
             scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
 
     HalfDoneTradeTest() {
-        super(new Scenario(1, ClusterSettings.createDefault(2, 2, 2).withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT,
- new StorageLimits(RETENTION_MILLIS, 1 << 24, 1 << 20, 1 << 20, 1 << 24, 1 << 26)), _ -> {}));
+        super(new Scenario(
+                1,
+                ClusterSettings.createDefault(2, 2, 2)
+                        .withBehavior(
+                                TimingSettings.DEFAULT,
+                                DiskSettings.DEFAULT,
+                                new StorageLimits(RETENTION_MILLIS, 1 << 24, 1 << 20, 1 << 20, 1 << 24, 1 << 26)),
+                _ -> {}));
     }
 
     @ParameterizedTest
@@ -57,7 +63,9 @@ class HalfDoneTradeTest extends RecoveryFixture {
         recoverFrom(survivor, lag);
         scenario.cluster.waitUntilHealthy();
 
-        List.of(0, 1).forEach(shardId -> scenario.cluster.runCommand(new AdminCommand.SplitShard(shardId), AdminResult.class));
+        List.of(0, 1)
+                .forEach(shardId ->
+                        scenario.cluster.runCommand(new AdminCommand.SplitShard(shardId), AdminResult.class));
 
         assertThat(scenario.cluster.fetchStatus().shards()).hasSize(4);
         assertOneLostPart();
@@ -99,13 +107,15 @@ class HalfDoneTradeTest extends RecoveryFixture {
         recoverFrom(survivor, lag);
 
         assertOneLostPart();
-        assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS)).hasSize(1);
+        assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS))
+                .hasSize(1);
         assertThat(checkTransactions().watermarkMillis()).isPositive();
     }
 
     private void runTrade(boolean isHomeInGroup0) {
         List<String> keys = isHomeInGroup0 ? List.of(key, otherKey) : List.of(otherKey, key);
-        assertThat(scenario.runCommand("TXN", "3", "SET", keys.getFirst(), "traded", "3", "SET", keys.getLast(), "traded")
+        assertThat(scenario.runCommand(
+                                "TXN", "3", "SET", keys.getFirst(), "traded", "3", "SET", keys.getLast(), "traded")
                         .isError())
                 .isFalse();
     }

@@ -1,7 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.storage.recovery.ReceiptService;
-import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -35,6 +33,7 @@ import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.RepairMessage.StoreReply;
@@ -50,6 +49,7 @@ import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.move.MoveMetrics;
+import io.shardgate.storage.recovery.ReceiptService;
 import io.shardgate.storage.recovery.RecoveryService;
 import io.shardgate.storage.repair.RepairService;
 import io.shardgate.storage.replication.Follower;

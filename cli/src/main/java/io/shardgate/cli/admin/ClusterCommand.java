@@ -1,6 +1,5 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.local.AddGroupCommand;
 import io.shardgate.cli.local.ClusterUpCommand;
 import io.shardgate.cli.local.DirectoryOption;
@@ -8,6 +7,7 @@ import io.shardgate.cli.local.IncompleteBackupOption;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.local.NodeStartCheck;
 import io.shardgate.cli.process.PoolConverter;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Table;

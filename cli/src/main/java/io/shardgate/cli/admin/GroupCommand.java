@@ -123,12 +123,16 @@ public final class GroupCommand {
             return;
         }
         System.err.println(RecoveryReport.formatText(preview) + "\n");
-        String summary = admin.executeCommand(new AdminCommand.RecoverGroup(
-                group.id,
-                Objects.requireNonNullElse(memberIds, List.of()),
-                Objects.requireNonNullElse(shardIds, List.of()),
-                preview.shards()), AdminResult.Done.class).summary();
+        String summary = admin.executeCommand(
+                        new AdminCommand.RecoverGroup(
+                                group.id,
+                                Objects.requireNonNullElse(memberIds, List.of()),
+                                Objects.requireNonNullElse(shardIds, List.of()),
+                                preview.shards()),
+                        AdminResult.Done.class)
+                .summary();
         TradeReport trades = TradeReport.checkTrades(admin);
-        admin.printResult(trades.addJson(Output.createObject().put("summary", summary)), summary + "\n" + trades.formatText());
+        admin.printResult(
+                trades.addJson(Output.createObject().put("summary", summary)), summary + "\n" + trades.formatText());
     }
 }

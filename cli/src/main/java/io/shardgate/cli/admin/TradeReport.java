@@ -1,8 +1,9 @@
 package io.shardgate.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
-import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -13,7 +14,6 @@ import io.shardgate.protocol.RequestIds;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -28,18 +28,24 @@ record TradeReport(TransactionCheck check, String problem) {
     /** A failure becomes the report's problem, because the recovery before it has succeeded. */
     static TradeReport checkTrades(AdminOptions admin) {
         try (AdminSession session = admin.openSession()) {
-            int formatLevel = session.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class).status().formatLevel();
+            int formatLevel = session.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
+                    .status()
+                    .formatLevel();
             if (formatLevel < FormatLevels.TRANSACTION_RECEIPTS) {
                 return new TradeReport(
-                        NO_CHECK, formatLevel < FormatLevels.TRANSACTIONS ? "" : "formatLevel=" + formatLevel + " keeps no receipts of trades");
+                        NO_CHECK,
+                        formatLevel < FormatLevels.TRANSACTIONS
+                                ? ""
+                                : "formatLevel=" + formatLevel + " keeps no receipts of trades");
             }
-            TransactionCheck check =
-                    TransactionCheck.checkAllShards(command -> session.executeCommand(command, AdminResult.LostParts.class));
+            TransactionCheck check = TransactionCheck.checkAllShards(
+                    command -> session.executeCommand(command, AdminResult.LostParts.class));
             return new TradeReport(
                     check,
                     check.uncheckedShardIds().isEmpty()
                             ? ""
-                            : "the shards " + check.uncheckedShardIds() + " have not answered; run 'cluster check-trades' when they serve");
+                            : "the shards " + check.uncheckedShardIds()
+                                    + " have not answered; run 'cluster check-trades' when they serve");
         } catch (CliException e) {
             return new TradeReport(NO_CHECK, e.getMessage() + "; run 'cluster check-trades'");
         }

@@ -52,7 +52,10 @@ public final class Receipts {
         if (isRetained(attemptId, rows.copyRow(TransactionRows.MARKER_KEY))) {
             rows.putUncachedRow(
                     createKey(slot, attemptId),
-                    ByteBuffer.allocate(1 + encodedDecision.length).put(role.code).put(encodedDecision).array());
+                    ByteBuffer.allocate(1 + encodedDecision.length)
+                            .put(role.code)
+                            .put(encodedDecision)
+                            .array());
         }
     }
 
@@ -158,7 +161,9 @@ public final class Receipts {
     }
 
     private static long decodeWatermark(byte @Nullable [] marker) {
-        return marker == null || marker.length == 0 ? 0 : ByteBuffer.wrap(marker).getLong();
+        return marker == null || marker.length == 0
+                ? 0
+                : ByteBuffer.wrap(marker).getLong();
     }
 
     private static long getTimeMillis(byte[] attemptId) {
@@ -174,6 +179,9 @@ public final class Receipts {
     }
 
     private static byte[] createBound(long timeMillis) {
-        return ByteBuffer.allocate(ATTEMPT_OFFSET).put(RowTables.RECEIPTS).putLong(timeMillis << TIME_SHIFT).array();
+        return ByteBuffer.allocate(ATTEMPT_OFFSET)
+                .put(RowTables.RECEIPTS)
+                .putLong(timeMillis << TIME_SHIFT)
+                .array();
     }
 }

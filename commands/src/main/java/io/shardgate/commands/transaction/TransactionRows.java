@@ -1,6 +1,5 @@
 package io.shardgate.commands.transaction;
 
-import java.util.Objects;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
@@ -12,6 +11,7 @@ import io.shardgate.protocol.command.DataCommand;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 

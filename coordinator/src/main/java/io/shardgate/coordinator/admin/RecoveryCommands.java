@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.core.admin.AdminCommand.CheckTransactions;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.GroupSupervisors;
@@ -15,6 +14,7 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.admin.AdminCommand.CheckTransactions;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.RestoreCluster;

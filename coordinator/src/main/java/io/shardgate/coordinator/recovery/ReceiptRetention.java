@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.recovery;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -9,7 +7,9 @@ import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ReceiptMessage.ReceiptExpiry;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Lets the primaries discard only the receipts from before the last time at which every member of every group was current. */
@@ -47,11 +47,15 @@ public final class ReceiptRetention {
         }
         nextExpiryMillis = nowMillis + INTERVAL_MILLIS;
         if (context.writer.getFormatLevel() >= FormatLevels.TRANSACTION_RECEIPTS
-                && currentAtMillisByGroupId.keySet().containsAll(state.getGroups().keySet())) {
+                && currentAtMillisByGroupId
+                        .keySet()
+                        .containsAll(state.getGroups().keySet())) {
             long currentAtMillis = state.getGroups().keySet().stream()
                     .mapToLong(groupId -> currentAtMillisByGroupId.getOrDefault(groupId, 0L))
                     .reduce(nowMillis, Math::min);
-            state.getGroups().values().forEach(group -> group.sendToPrimary(new ReceiptExpiry(nowMillis - currentAtMillis)));
+            state.getGroups()
+                    .values()
+                    .forEach(group -> group.sendToPrimary(new ReceiptExpiry(nowMillis - currentAtMillis)));
         }
     }
 }

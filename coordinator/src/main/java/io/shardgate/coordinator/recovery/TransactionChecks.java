@@ -44,14 +44,21 @@ public final class TransactionChecks {
     public AdminResult checkPage(long requestId, @Nullable ReceiptCursor cursor) {
         checksByRequestId.values().removeIf(check -> context.getMillis() - check.deadlineMillis > REPLY_TIMEOUT_MILLIS);
         if (cursor == null) {
-            return new LostParts(List.of(), state.getShards().stream().map(shard -> new ReceiptCursor(shard.id)).toList(), List.of(), 0);
+            return new LostParts(
+                    List.of(),
+                    state.getShards().stream()
+                            .map(shard -> new ReceiptCursor(shard.id))
+                            .toList(),
+                    List.of(),
+                    0);
         }
         PageCheck check = checksByRequestId.computeIfAbsent(requestId, _ -> new PageCheck(requestId, cursor));
         if (!check.advanceCheck()) {
             return new AdminResult.Pending("the trades of shardId=" + cursor.shardId() + " are being checked");
         }
         checksByRequestId.remove(requestId);
-        return new LostParts(check.lostParts, check.nextCursors, List.copyOf(check.uncheckedShardIds), check.watermarkMillis);
+        return new LostParts(
+                check.lostParts, check.nextCursors, List.copyOf(check.uncheckedShardIds), check.watermarkMillis);
     }
 
     public void handleReply(ReceiptReply reply) {
@@ -107,17 +114,22 @@ public final class TransactionChecks {
             if (reply.nextKey() != null) {
                 nextCursors.add(new ReceiptCursor(cursor.shardId(), reply.nextKey()));
             }
-            PoolTable table = state.createPoolTable().withShards(state.getShards().stream().map(shard -> shard.id).toList());
+            PoolTable table = state.createPoolTable()
+                    .withShards(
+                            state.getShards().stream().map(shard -> shard.id).toList());
             reply.parts().stream()
                     .collect(Collectors.groupingBy(part -> table.computeShardId(part.key())))
-                    .forEach((shardId, parts) -> openQueriesByShardId.put(shardId, new ReceiptLookup(lookupId, shardId, parts)));
+                    .forEach((shardId, parts) ->
+                            openQueriesByShardId.put(shardId, new ReceiptLookup(lookupId, shardId, parts)));
             resendMillis = 0;
         }
 
         /** Returns false if the shard is given up. */
         private boolean sendQuery(int shardId, ReceiptMessage query) {
             Shard shard = state.findShard(shardId);
-            Group group = shard == null ? null : state.getGroups().get(shard.getRoute().groupId());
+            Group group = shard == null
+                    ? null
+                    : state.getGroups().get(shard.getRoute().groupId());
             if (group == null || !group.isServing() || context.getMillis() > deadlineMillis) {
                 uncheckedShardIds.add(shardId);
                 return false;

@@ -1,14 +1,14 @@
 package io.shardgate.core.admin;
 
-import org.jspecify.annotations.Nullable;
-import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.PoolDefinition;
+import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.topology.RestoreSource;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An administrative command. Its result is {@link AdminResult.Done} unless stated otherwise. */
 public sealed interface AdminCommand {

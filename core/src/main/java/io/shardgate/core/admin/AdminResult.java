@@ -1,8 +1,8 @@
 package io.shardgate.core.admin;
 
-import io.shardgate.core.topology.TransactionPart;
-import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.ReceiptCursor;
+import io.shardgate.core.topology.TransactionPart;
 import java.util.List;
 
 /** The answer to an {@link AdminCommand}. */

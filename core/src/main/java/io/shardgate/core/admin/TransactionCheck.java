@@ -1,5 +1,7 @@
 package io.shardgate.core.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.shardgate.core.admin.AdminCommand.CheckTransactions;
 import io.shardgate.core.admin.AdminResult.LostParts;
 import io.shardgate.core.topology.ReceiptCursor;
@@ -13,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /**
  * The result of {@link CheckTransactions} for all shards.
@@ -27,7 +28,8 @@ public record TransactionCheck(List<TransactionPart> lostParts, List<Integer> un
         Map<String, TransactionPart> partsByName = new TreeMap<>();
         Set<Integer> uncheckedShardIds = new TreeSet<>();
         long watermarkMillis = 0;
-        Deque<ReceiptCursor> cursors = new ArrayDeque<>(executor.apply(new CheckTransactions(null)).nextCursors());
+        Deque<ReceiptCursor> cursors =
+                new ArrayDeque<>(executor.apply(new CheckTransactions(null)).nextCursors());
         while (!cursors.isEmpty()) {
             LostParts page = executor.apply(new CheckTransactions(cursors.removeFirst()));
             for (TransactionPart part : page.parts()) {

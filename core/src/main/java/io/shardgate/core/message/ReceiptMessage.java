@@ -14,7 +14,10 @@ public sealed interface ReceiptMessage extends Message {
 
     /** Asks which of {@code parts}, all of {@code shardId}, a forced recovery has lost. */
     @Tag(561)
-    record ReceiptLookup(@Tag(1) long queryId, @Tag(2) int shardId, @Tag(3) List<TransactionPart> parts) implements ReceiptMessage {}
+    record ReceiptLookup(
+            @Tag(1) long queryId,
+            @Tag(2) int shardId,
+            @Tag(3) List<TransactionPart> parts) implements ReceiptMessage {}
 
     /**
      * @param nextKey where a scan continues; null at its end, and after a lookup

@@ -9,4 +9,7 @@ import java.util.List;
  * @param key a key of this part
  * @param otherKeys a key of each other part that is known
  */
-public record TransactionPart(@Tag(1) byte[] attemptId, @Tag(2) byte[] key, @Tag(3) List<byte[]> otherKeys) {}
+public record TransactionPart(
+        @Tag(1) byte[] attemptId,
+        @Tag(2) byte[] key,
+        @Tag(3) List<byte[]> otherKeys) {}

@@ -152,7 +152,8 @@ final class StoreCompactor {
 
     /** Like {@link #removeAllGarbage}, for the rows of {@code table}. */
     boolean removeGarbage(byte table) throws RocksDBException {
-        return waitUntilGarbageIsUnused() && compactRange(RowTables.createStartKey(table), RowTables.createEndKey(table));
+        return waitUntilGarbageIsUnused()
+                && compactRange(RowTables.createStartKey(table), RowTables.createEndKey(table));
     }
 
     /** Returns false if a snapshot still retains rows that were deleted before the call. */

@@ -1,12 +1,11 @@
 package io.shardgate.disk.store;
 
-import org.rocksdb.RocksDBException;
-import org.jspecify.annotations.Nullable;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
-import org.rocksdb.WriteOptions;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +65,9 @@ final class StorePurger {
 
     private byte @Nullable [] findOpenRequest(byte[] requestKey, byte[] proofKey) throws RocksDBException {
         byte[] request = calls.getDatabase().get(requestKey);
-        return request == null || request.length == 0 || Arrays.equals(request, calls.getDatabase().get(proofKey))
+        return request == null
+                        || request.length == 0
+                        || Arrays.equals(request, calls.getDatabase().get(proofKey))
                 ? null
                 : request;
     }

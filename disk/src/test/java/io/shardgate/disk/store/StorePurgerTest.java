@@ -1,9 +1,9 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.core.disk.ShardStore;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowChange;
@@ -55,10 +55,9 @@ class StorePurgerTest {
             store.flushStore();
             store.applyBatch(
                     List.of(
-                            new RowChange(
-                                    RowChange.Kind.DISCARD_RANGE,
-                                    new byte[] {RowTables.RECEIPTS, 0},
-                                    new byte[] {RowTables.RECEIPTS, 2}),
+                            new RowChange(RowChange.Kind.DISCARD_RANGE, new byte[] {RowTables.RECEIPTS, 0}, new byte[] {
+                                RowTables.RECEIPTS, 2
+                            }),
                             RowChange.createChange(new byte[] {RowTables.TRANSACTIONS}, new byte[Long.BYTES])),
                     2);
             store.flushStore();

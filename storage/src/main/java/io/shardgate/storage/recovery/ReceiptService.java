@@ -36,16 +36,29 @@ public final class ReceiptService {
 
     public void handleMessage(Peer coordinator, ReceiptMessage message) {
         switch (message) {
-            case ReceiptScan scan -> findShard(scan.cursor().shardId()).ifPresent(shard -> {
-                SlotRange slots = data.getSlots(shard.getShardId());
-                sendPage(coordinator, scan.queryId(), shard, rows -> Receipts.listOtherParts(rows, slots, scan.cursor().fromKey()));
-            });
-            case ReceiptLookup lookup -> findShard(lookup.shardId()).ifPresent(shard -> {
-                // Without a forced recovery, only a part from before the format level of receipts lacks one.
-                boolean hasLoss = new LostRanges(shard.getLostRanges()).hasLossAfter(0);
-                sendPage(coordinator, lookup.queryId(), shard, rows -> Receipts.listMissingParts(rows, hasLoss ? lookup.parts() : List.of()));
-            });
-            case ReceiptExpiry expiry -> requests.findRetentionStartMillis().ifPresent(startMillis -> discardReceipts(startMillis - expiry.ageMillis()));
+            case ReceiptScan scan ->
+                findShard(scan.cursor().shardId()).ifPresent(shard -> {
+                    SlotRange slots = data.getSlots(shard.getShardId());
+                    sendPage(
+                            coordinator,
+                            scan.queryId(),
+                            shard,
+                            rows -> Receipts.listOtherParts(
+                                    rows, slots, scan.cursor().fromKey()));
+                });
+            case ReceiptLookup lookup ->
+                findShard(lookup.shardId()).ifPresent(shard -> {
+                    // Without a forced recovery, only a part from before the format level of receipts lacks one.
+                    boolean hasLoss = new LostRanges(shard.getLostRanges()).hasLossAfter(0);
+                    sendPage(
+                            coordinator,
+                            lookup.queryId(),
+                            shard,
+                            rows -> Receipts.listMissingParts(rows, hasLoss ? lookup.parts() : List.of()));
+                });
+            case ReceiptExpiry expiry ->
+                requests.findRetentionStartMillis()
+                        .ifPresent(startMillis -> discardReceipts(startMillis - expiry.ageMillis()));
             case ReceiptReply _ -> {}
         }
     }
@@ -70,9 +83,13 @@ public final class ReceiptService {
         return roles.findServingPrimary() != null && shard.getPhase().isOwner() && !shard.isDamaged();
     }
 
-    private static void sendPage(Peer coordinator, long queryId, ShardState shard, Function<RowReader, Receipts.Page> reader) {
-        readRows(shard.getReplica(), reader, page -> coordinator.sendMessage(
-                new ReceiptReply(queryId, shard.getShardId(), page.parts(), page.nextKey(), page.watermarkMillis())));
+    private static void sendPage(
+            Peer coordinator, long queryId, ShardState shard, Function<RowReader, Receipts.Page> reader) {
+        readRows(
+                shard.getReplica(),
+                reader,
+                page -> coordinator.sendMessage(new ReceiptReply(
+                        queryId, shard.getShardId(), page.parts(), page.nextKey(), page.watermarkMillis())));
     }
 
     /** {@code callback} does not run if the store is damaged. */
@@ -80,7 +97,10 @@ public final class ReceiptService {
         replica.retainStore();
         replica.openSnapshot(opened -> {
             opened.ifPresent(snapshot -> replica.getHandle()
-                    .runTask(WorkerLane.READ, _ -> Optional.of(readAndClose(snapshot, reader)), result -> result.ifPresent(callback)));
+                    .runTask(
+                            WorkerLane.READ,
+                            _ -> Optional.of(readAndClose(snapshot, reader)),
+                            result -> result.ifPresent(callback)));
             replica.releaseStore();
         });
     }

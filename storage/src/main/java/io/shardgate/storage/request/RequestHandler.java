@@ -10,6 +10,8 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.FoldedSequences;
@@ -25,9 +27,12 @@ import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -306,6 +311,26 @@ public final class RequestHandler {
         Serving current = serving;
         if (current != null) {
             current.writes().maintainShard(shard, () -> serving == current && mayLogMaintenance(current, shard));
+        }
+    }
+
+    /** Returns the time before which request records are freed, if this node is a serving primary. */
+    public OptionalLong findRetentionStartMillis() {
+        return serving == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(serving.writes().getRetentionStartMillis());
+    }
+
+    /** Logs the changes that {@code cleanup} returns, unless the shard takes no such entry now. */
+    @SuppressWarnings("ReferenceEquality")
+    public void logCleanup(ShardState shard, Function<RecordReader, List<RowChange>> cleanup) {
+        Serving current = serving;
+        if (current != null
+                && shard.getPhase() == ShardPhase.OWNED
+                && context.space().getGroupLevel() != SpaceLevel.FULL) {
+            current.writes()
+                    .getMaintenance()
+                    .logCleanup(shard, () -> serving == current && mayLogMaintenance(current, shard), cleanup);
         }
     }
 

@@ -61,6 +61,9 @@ final class WriteExecutor {
         if (refuseBeforeUpgrade(call, shard)) {
             return;
         }
+        if (data.state().getFormatLevel() >= FormatLevels.TRANSACTION_RECEIPTS) {
+            call.getWriteRequest().enableReceipts();
+        }
         WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);
@@ -138,6 +141,15 @@ final class WriteExecutor {
         maintenance.startConversion(shard, isWritable);
         trims.startTrim(shard, isWritable);
         sweeper.startSweep(shard, mayLog);
+    }
+
+    /** Returns the time before which request records are freed. */
+    long getRetentionStartMillis() {
+        return clock.getDiscardTimeMillis() - context.node().settings().requestIdRetentionMillis();
+    }
+
+    ShardMaintenance getMaintenance() {
+        return maintenance;
     }
 
     ExpiryClock getExpiryClock() {

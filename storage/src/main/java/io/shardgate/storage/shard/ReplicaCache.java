@@ -218,7 +218,7 @@ final class ReplicaCache {
     /** Caches a row that a worker has read from the store, unless the cache has it. Returns the size of what it has copied. */
     int installRow(RowKey key, LoadedRows loadedRows, TailIndex tail) {
         if (RowTables.isRequestRecord(key.bytes())
- || key.bytes()[0] == RowTables.RECEIPTS
+                || key.bytes()[0] == RowTables.RECEIPTS
                 || isForeign(key.bytes())
                 || cache.hasRow(replicaId, key.bytes(), key.hash())) {
             return 0;
