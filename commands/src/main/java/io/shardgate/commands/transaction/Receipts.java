@@ -36,7 +36,7 @@ public final class Receipts {
         }
     }
 
-    /** @param nextKey null at the end of the shard */
+    /** {@code nextKey} is null at the end of the shard. */
     public record Page(List<TransactionPart> parts, byte @Nullable [] nextKey, long watermarkMillis) {}
 
     private static final int MAX_PAGE_ROW_COUNT = 2_000;

@@ -49,6 +49,8 @@ public sealed interface AdminResult {
     record Restored(@Tag(1) long clusterId) implements AdminResult {}
 
     /**
+     * The parts that forced recoveries have lost, among those that one page of receipts names.
+     *
      * @param nextCursors what remains to be checked in place of the command's cursor
      * @param uncheckedShardIds the shards that have not answered
      * @param watermarkMillis the attempts before this time may have no receipts

@@ -20,6 +20,8 @@ public sealed interface ReceiptMessage extends Message {
             @Tag(3) List<TransactionPart> parts) implements ReceiptMessage {}
 
     /**
+     * Answers a scan or a lookup.
+     *
      * @param nextKey where a scan continues; null at its end, and after a lookup
      * @param watermarkMillis the shard has discarded the receipts of earlier attempts
      */
