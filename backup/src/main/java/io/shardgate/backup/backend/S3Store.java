@@ -1,5 +1,6 @@
 package io.shardgate.backup.backend;
 
+import io.shardgate.backup.store.MissingBucketException;
 import io.shardgate.backup.store.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -138,10 +140,11 @@ final class S3Store implements ObjectStore {
         try {
             return call.apply(key);
         } catch (RuntimeException e) {
-            throw new IOException(
-                    "cannot " + action + " s3://" + location.bucket() + "/" + key + " at endpoint="
-                            + location.endpoint() + ": " + e.getMessage(),
-                    e);
+            String message = "cannot " + action + " s3://" + location.bucket() + "/" + key + " at endpoint="
+                    + location.endpoint() + ": " + e.getMessage();
+            throw e instanceof NoSuchBucketException
+                    ? new MissingBucketException(message, e)
+                    : new IOException(message, e);
         }
     }
 

@@ -2,6 +2,7 @@ package io.shardgate.backup.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shardgate.backup.store.MissingBucketException;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
@@ -34,7 +35,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         ClusterArchive archive = new ClusterArchive(stores.openStore(url), clusterId);
         archive.createDirectory();
         byte[] marker = ENVELOPE.encodeContent(new byte[0]);
-        if (!Arrays.equals(marker, archive.store.findObject(formatMarkerName(clusterId)))) {
+        if (!archive.hasMarker(marker)) {
             archive.store.createDirectory(MARKER_DIRECTORY);
             archive.store.putObject(formatMarkerName(clusterId), marker);
         }
@@ -154,6 +155,15 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     static String formatNumber(long number) {
         String digits = Long.toString(number);
         return "0".repeat(19 - digits.length()) + digits;
+    }
+
+    private boolean hasMarker(byte[] expectedMarker) throws IOException {
+        try {
+            return Arrays.equals(expectedMarker, store.findObject(formatMarkerName(clusterId)));
+        } catch (MissingBucketException _) {
+            // The write of the marker creates the bucket, or reports its absence.
+            return false;
+        }
     }
 
     private void requireMarker(String subject) throws IOException {

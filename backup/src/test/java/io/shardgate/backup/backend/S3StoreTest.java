@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.store.ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,6 +41,7 @@ class S3StoreTest {
 
     private final List<String> checksums = new CopyOnWriteArrayList<>();
     private volatile Listing listing = Listing.VERSION_2;
+    private volatile boolean isBucketAbsent;
     private HttpServer server;
     private ObjectStore store;
     private Path credentials;
@@ -86,6 +88,29 @@ class S3StoreTest {
     }
 
     @Test
+    void archiveIsCreatedOnAServerThatCreatesABucketAtItsFirstWrite() throws IOException {
+        isBucketAbsent = true;
+
+        ClusterArchive _ = ClusterArchive.createArchive(_ -> store, "s3://saves", 1);
+
+        assertThat(checksums).as("the checksums of the written objects").hasSize(1);
+    }
+
+    @Test
+    void absentBucketIsAnErrorForReaders() {
+        isBucketAbsent = true;
+
+        assertThatIOException().isThrownBy(() -> store.findObject("d/a")).withMessageContaining("no such bucket");
+        assertThatIOException()
+                .isThrownBy(() -> new ClusterArchive(store, 1).listPoints())
+                .withMessageContaining("no such bucket");
+        assertThatIOException()
+                .isThrownBy(() -> ClusterArchive.openArchive(_ -> store, "s3://saves", 1))
+                .withMessageContaining("no such bucket");
+        assertThat(checksums).isEmpty();
+    }
+
+    @Test
     void wrappedSessionTokenIsRefusedWithoutRepeatingIt() throws IOException {
         Files.writeString(credentials, "aws_session_token = hidden\n  hidden\n", StandardOpenOption.APPEND);
 
@@ -100,7 +125,14 @@ class S3StoreTest {
             exchange.getRequestBody().readAllBytes();
             if (exchange.getRequestMethod().equals("PUT")) {
                 checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-MD5", List.of()));
+                isBucketAbsent = false;
                 exchange.sendResponseHeaders(200, -1);
+                return;
+            } else if (isBucketAbsent) {
+                byte[] error =
+                        "<Error><Code>NoSuchBucket</Code><Message>no such bucket</Message></Error>".getBytes(UTF_8);
+                exchange.sendResponseHeaders(404, error.length);
+                exchange.getResponseBody().write(error);
                 return;
             }
             byte[] body = formatPage(
