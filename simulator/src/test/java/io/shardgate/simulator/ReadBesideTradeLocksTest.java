@@ -42,13 +42,13 @@ class ReadBesideTradeLocksTest extends TradeFixture {
         scenario.network.delayLinks(
                 (sender, receiver) -> sender.equals(distantRouter) && buyerGroup.contains(receiver),
                 delayMillis * Durations.MILLISECOND);
-        for (int index = 0; index < 8; index++) {
+        for (int index = 0; index < 4; index++) {
             repeatTrade(List.of("TXN", "2", "INCR", sellerKey + index, "2", "INCR", keys.get(index % 2)));
             scenario.runForMillis(delayMillis * 3 / 2);
         }
         scenario.runForMillis(5_000);
 
-        for (int round = 0; round < 40; round++) {
+        for (int round = 0; round < 100; round++) {
             List<Reply> replies = scenario.startPipeline("MGET " + String.join(" ", keys));
             scenario.runForMillis(1_900);
             assertThat(replies)
