@@ -17,6 +17,7 @@ import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.ShardPhase;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,6 +68,15 @@ class ShardSalvageReplayTest {
         quarantineNode("second", CLUSTER_ID);
 
         assertSalvage(STORED_SEQUENCE + 1, "first", "second");
+    }
+
+    @Test
+    @ExpectedFailure("lacks the state files of a member")
+    void quarantineOfAWholeNodeSufficesWithoutAnIntactMember() throws IOException {
+        writeMember("first", STORED_SEQUENCE + 1, List.of());
+        quarantineNode("first", CLUSTER_ID);
+
+        assertThat(salvageShard("first")).isEqualTo(STORED_SEQUENCE + 1);
     }
 
     @Test
