@@ -1,31 +1,48 @@
 # Bugs
 
-Each entry records one bug: how it was found, its cause, and the fixes that were tried. The open ones are in the [known issues](../../docs/known-issues.md).
+Each entry records one bug: how it was found, its cause, and the fixes that were tried. The open ones are in the [known issues](../../README.md#known-issues).
 
 ## Sessions and request IDs
 
+- [A client without `TRANSACTIONS` missed its own trade](call-without-transactions-misses-trade.md)
+- [A cancellation on a deposed primary moved a session back in time](cancellation-rewinds-session.md)
+- [Folding as the protocol page said corrupted an entry](documented-fold-corrupts-entry.md)
+- [A merge, a retry or an error hid a lost write from its session](dropped-entry-hides-lost-write.md)
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
+- [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
+- [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
+- [A repeated `DEL` with reordered keys ran again](reordered-delete-runs-twice.md)
 - [A request ID with several `permanent:` prefixes](repeated-permanent-prefix.md)
 - [A write with a request ID behind a stalled read](request-id-write-behind-stalled-read.md)
+- [`GETREPLY` missed the session's own write](stored-reply-read-by-token.md)
 - [An error about an ID's time did not end in the suggested time](token-after-suggested-time.md)
 - [An undone token passed an uncommitted restart skip](token-passes-uncommitted-skip.md)
+- [After a split, a token read on the parent missed the session's own write](token-read-across-split.md)
 
 ## Pipelines and the router
 
 - [Replies that were still arriving ended a router](arriving-replies.md)
+- [Blocking pipelines were reset instead of getting `TOOLARGE`](blocking-pipelines-were-reset.md)
 - [A busy connection stayed refused after an outage](busy-connection-stays-refused.md)
 - [Calls ran seconds late behind the router's read-ahead](calls-age-in-read-ahead.md)
 - [A connection that closed during its migration was never released](close-during-migration.md)
 - [Writes that a close leaves in the client's kernel](close-with-unsent-writes.md)
+- [A router without memory dropped the received writes of closed clients](closed-clients-lost-received-writes.md)
 - [A closed connection with unsent fragments stayed counted](closed-connection-with-fragments.md)
 - [`cluster up` waited three minutes for a killed node](cluster-up-reused-pid.md)
+- [`CLUSTERDOWN` made go-redis repeat a pipeline's writes](clusterdown-repeated-pipeline.md)
 - [A restarted router answered with errors](commands-before-the-first-map.md)
 - [The delayed rest of a pipeline](delayed-rest-of-pipeline.md)
+- [A deletion ran behind a read that got `CLUSTERDOWN`](deletion-behind-failed-read.md)
 - [A child kept its sibling's decisions](discarded-trim.md)
+- [Without a coordinator, a command for a down group waited without a limit](down-group-without-coordinator.md)
 - [New processes answered with errors without any fault](errors-in-new-processes.md)
+- [A paused client was closed, and its resend overwrote a newer value](evicted-client-repeated-write.md)
 - [One failed group filled a multiplexed connection](failed-group-fills-a-connection.md)
+- [A half-closed client's old write replaced a newer value](half-closed-client-overwrote-newer-value.md)
 - [A held write started after its deadline](held-write-deadline.md)
 - [A slot's hold ends between a retried save and its unlock](hold-ends-inside-a-retry.md)
+- [A dozen large `WATCH` commands ended a router](large-watches-ended-router.md)
 - [Late writes that no stall check saw](late-write-after-short-stall.md)
 - [Many pipelines of large values get errors](many-pipelines-of-large-values.md)
 - [The memory of requests below 16 KiB](memory-of-small-requests.md)
@@ -38,13 +55,17 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A client that did not read kept other clients' large reads refused](replies-of-an-inactive-client.md)
 - [Copies of a reply ended a router](reply-copies.md)
 - [A resent pipeline read the state after its own write](resent-read-before-write.md)
+- [`AUTH` after `RESET` closed a used connection](reset-closed-used-connection.md)
 - [Finished commands filled a router's heap](retained-last-command.md)
 - [A retried unlock overtook a refused save](retry-overtakes-refused-save.md)
 - [A refused save held no slot in a connection's second outage](second-outage-starts-no-hold.md)
+- [`SIGTERM` dropped the input in a router's socket](sigterm-dropped-socket-input.md)
 - [A slow write of a closed connection overwrote a newer value](slow-execution-of-a-closed-write.md)
 - [A slow reader was closed for reading nothing](slow-reader-is-closed.md)
 - [Connections that wait in the accept queue through a stall](stalled-accept-queue.md)
+- [A write that got `TIMEOUT` replaced a later write of its connection](timed-out-resend-overtook-later-write.md)
 - [Refusals without a shard map were not counted](uncounted-refusals-without-map.md)
+- [An unlock ran behind a skipped save whose error was unsent](unlock-behind-skipped-save.md)
 - [Unread replies ended a router](unread-replies-end-router.md)
 - [Writes behind slowly read replies overwrote newer values](writes-behind-a-slow-reader.md)
 - [Writes that waited for a slow write made other players' writes fail](writes-behind-a-slow-write.md)
@@ -54,19 +75,34 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Commands and trades
 
+- [A request for two keys starved while trades locked each in turn](alternating-locks-starve-request.md)
 - [A delayed first step reopened a finished trade](delayed-escrow.md)
+- [Through `CALL`, a trade with a near and a distant participant never committed](distant-trade-never-commits.md)
+- [A trade that had taken effect was answered with `REQIDEXPIRED`](erased-reply-of-committed-trade.md)
 - [EXEC ran after a refused WATCH](exec-after-refused-watch.md)
+- [Expired keys were not deleted during a move, or in a full group](expiry-stops-in-moves-and-full-groups.md)
 - [A failed WATCH was reported as a conflict](failed-watch-reported-as-conflict.md)
+- [One host's wrong clock ended keys early, or extended them](host-clock-shifts-deadlines.md)
 - [Writes of another field made a large write fail](large-write-overtaken-on-another-field.md)
+- [A read-only transaction returned half of many trades](late-vote-splits-view.md)
 - [A long write beside other players' writes](long-write-beside-other-writes.md)
+- [New commands before `cluster upgrade` gave wrong answers to their retries](new-commands-before-upgrade.md)
+- [Trades that waited for a down home saturated a healthy group](overdue-intents-saturate-group.md)
+- [One `HRANDFIELD` ended all members of a group](random-fields-retain-values.md)
 - [A session read behind a scan of all keys](read-behind-full-scan.md)
 - [An MGET of a million keys never succeeded](read-of-a-million-keys.md)
+- [A read of many keys never ended while they kept expiring](read-of-expiring-keys-never-ends.md)
+- [A read showed a later write without the trade before it](read-skips-acknowledged-trade.md)
+- [A token read waited for a later lock once the key's deadline had passed](read-waits-for-expired-locked-key.md)
 - [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
+- [The retry of an applied trade got `TOOLARGE`](retried-trade-gets-toolarge.md)
 - [After the retry of a trade, a session saw half of another](retried-trade-hides-a-later-trade.md)
 - [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)
+- [An acknowledged trade was never applied, and its keys stayed locked](trade-never-resolved.md)
 - [A watch ignored a restart skip](watch-across-restart-skip.md)
 - [`WATCH` of a hash that one transaction creates and empties](watch-of-a-created-and-emptied-hash.md)
+- [A write took an expired key for a live one](write-without-group-time.md)
 
 ## Client libraries
 
@@ -77,11 +113,23 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The client never left routers that were cut off from the cluster](client-isolated-routers.md)
 - [A repetition from a callback overflowed the stack](client-nested-refusal.md)
 - [`close` returned before unsent calls had failed](close-before-unsent-calls-fail.md)
+- [Python 3.13 refused the documented private CA](documented-ca-refused-by-python.md)
 - [The futures of waiting logins retain their replies](futures-retain-replies.md)
+- [A resumed session read data older than its token](imported-child-below-parent.md)
 - [The client alternated between two isolated routers](isolated-routers-replace-each-other.md)
 - [Waiting logins got only part of the spare capacity](login-backlog-spare-capacity.md)
 - [One unavailable group made a client's other logins fail](logins-behind-unavailable-group.md)
+- [Node and Python never left routers that were cut off from the cluster](node-and-python-keep-isolated-routers.md)
+- [Repeating a refused write froze a Node process](node-refusal-starves-event-loop.md)
 - [One refused key blocked the other logins of its shard](one-refused-key-blocks-logins.md)
+- [A write with too many arguments was resent for 10 s](oversized-write-closes-shared-connection.md)
+- [With eager tasks, one connect error removed a Python connection for good](python-eager-task-loses-connection.md)
+- [The Python client stored an enum member's name](python-enum-stored-as-name.md)
+- [A Python guard with a float compared bytes](python-float-guard-compares-bytes.md)
+- [The Python client leaked one list for each trade](python-push-leak.md)
+- [The Python client could not resolve a host name after the main thread had returned](python-resolver-uses-default-executor.md)
+- [A signal handler deadlocked the blocking Python client](python-signal-handler-deadlock.md)
+- [The receipt example granted a payment again after `ERASETAG`](receipt-granted-after-erasure.md)
 - [`OVERLOADED` and `CLOSED` waited for the application's common pool](refusals-on-the-common-pool.md)
 - [The retry budget delayed the writes of a throttled shard](retry-budget-delays-throttled-writes.md)
 - [`scanKeys` refused its own cursor](scan-keys-cursor.md)
@@ -110,6 +158,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Old disks and coordinators
 
+- [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
+- [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
+- [A copy of the coordinators in another DNS scope overwrote its original](copy-with-equal-addresses.md)
 - [A deposed coordinator took a node from the elected one](deposed-coordinator-keeps-a-node.md)
 - [Old metadata and an empty disk let a deposed primary commit again](deposed-primary-gains-a-new-disk.md)
 - [A dry run bound empty coordinators to another cluster](dry-run-adopts-cluster.md)
@@ -123,6 +174,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A flipped bit in `learned-coordinators` kept a node from rejoining](learned-coordinators-checksum.md)
 - [Old metadata removed a member's current disk from the list](list-version-issued-twice.md)
 - [A coordinator's crash during an appointment stopped a group with two intact members](lost-appointment.md)
+- [Two old disks at another path lost a write, although their records existed](old-disks-at-another-path.md)
 - [Empty coordinators never rebuilt a serving group that had lost a disk](rebuild-beside-a-lost-disk.md)
 - [Empty coordinators never rebuilt a group whose member was joining](rebuild-during-a-join.md)
 - [A refused clone displaced a running member](refused-clones.md)
@@ -159,6 +211,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Each pipelined command waited for its own refresh of the pools](repeated-pool-refresh.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
 - [Empty coordinators never learned a split whose group was removed](split-of-a-removed-group.md)
+- [A split ended all three members for lack of file descriptors](split-without-descriptors.md)
 
 ## Repair and forced recovery
 
@@ -172,6 +225,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The preview of a recovery on empty coordinators was empty](empty-preview-on-empty-coordinators.md)
 - [A clean stop beside a dead follower needed a forced recovery](exclusion-across-terms.md)
 - [One failure at the start of a replacement needed a forced recovery](failure-as-a-replacement-begins.md)
+- [A forced recovery duplicated a traded item, and nothing reported it](half-done-trade-is-not-named.md)
 - [No command recovered the last of three hosts](lone-survivor-recovery.md)
 - [One lost disk together with damaged stores](lost-disk-and-stores.md)
 - [After an upgrade from 0.1.0, a move needed a second recovery](lost-handoff-of-format-1.md)
@@ -183,6 +237,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A quarantine with a shard's only copy was called deletable](quarantine-verdicts.md)
 - [A rebuild copied the untrusted store](rebuild-copy-source.md)
 - [A forced recovery dropped the logged writes of a second moved shard](recovery-drops-logged-writes.md)
+- [A forced recovery dropped a write whose holder paused while it was awaited](recovery-forgets-awaited-copy.md)
 - [A coordinator failover made a forced recovery keep less than it had shown](recovery-forgets-best-copy.md)
 - [A forced recovery ignored the copies of former members](recovery-ignores-former-members.md)
 - [A forced recovery ignored the log of an aborted move](recovery-ignores-log-of-aborted-move.md)
@@ -194,6 +249,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A spare or a lost disk decided a dispute](replacement-ends-dispute.md)
 - [A returning member answered the token of an abandoned write](returning-member-serves-lost-writes.md)
 - [The rollback of one member decided a dispute](rollback-ends-dispute.md)
+- [A salvage refused the child of a recent split](salvage-across-skipped-sequences.md)
 - [A salvage refused a new shard](salvage-of-new-shard.md)
 - [The scrub could outvote the only correct store](scrub-of-copied-stores.md)
 - [A slow command is no evidence of damage](slow-command-is-no-damage.md)
@@ -203,20 +259,65 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
+- [The archive kept a store that a scrub had outvoted](archive-keeps-outvoted-store.md)
+- [The runbook for lost coordinators ended the backup silently](backup-ends-with-lost-coordinators.md)
+- [`backup start` failed on a server that creates buckets at the first write](backup-start-needed-a-bucket.md)
+- [A short unmount made every later restore point unrestorable](checkpoint-written-to-unmounted-directory.md)
+- [A copy of a cluster wrote into the original's archive](cluster-copy-writes-into-archive.md)
+- [A primary without a link to the coordinators stopped the backup](cut-off-primary-stops-backup.md)
+- [An export gave a value the deadline of another write](export-mixes-value-and-deadline.md)
+- [The feed repeated request IDs in an erasure, and lacked those of some trades](feed-had-wrong-request-ids.md)
+- [The feed misjudged an archive that was absent or replaced](feed-misjudged-an-absent-archive.md)
+- [The feed omitted a deletion from a hash of release 0.1.0](feed-omitted-a-field-deletion.md)
+- [The feed had no event for lost writes that were never archived](feed-omitted-unarchived-losses.md)
+- [A shorter retention could not free a full archive](full-archive-cannot-expire.md)
+- [An import ignored what followed a gzip member](gzip-trailing-data.md)
+- [After an archive had hung, a backup to another URL stalled too](hung-archive-blocks-next-backup.md)
+- [An import of large values hung if a router paused](import-blocks-in-write.md)
+- [After a refused SELECT, an import copied database 0](import-ignores-refused-select.md)
+- [An import read another server than the one that it had checked](import-of-unverified-source.md)
+- [An import resumed although its replica had resynchronized](import-resumes-after-resynchronization.md)
+- [An import's abandoned batch overwrote newer values](late-import-batch.md)
 - [A directory from after the backup undid writes of the restored cluster](later-directories-after-restore.md)
 - [Empty coordinators gave shards to a group from after a restored backup](later-group-after-rebuild.md)
+- [Leftover directories formed the original cluster during a restore](leftover-directories-before-restore.md)
+- [A bucket with an Object Lock retention refused the backup](locked-bucket-refuses-backup.md)
+- [A `lost` event did not name the writes from before a split](lost-event-omitted-a-split-parent.md)
+- [A migration's source accepted writes after the import had ended](migration-fence-was-assumed.md)
+- [Old coordinator disks deleted restore points under a former retention](old-metadata-deletes-restore-points.md)
 - [Rebuilt coordinators chose the owner of an earlier restore](owner-after-two-restores.md)
+- [In the feed, a participant's part of a trade preceded its home's](participant-preceded-its-home-in-the-feed.md)
+- [A player's restore exhausted its heap](player-restore-exhausted-its-heap.md)
+- [A player's restore omitted later trades, and duplicated the item](player-restore-omitted-later-trades.md)
+- [A player's restore reordered the fields of a small hash](player-restore-reordered-fields.md)
+- [A player's restore undid half of a concurrent purchase](player-restore-undid-half-a-purchase.md)
+- [The advice for an RDB file failed for current Redis](rdb-advice-names-wrong-server.md)
 - [A pool that was added again after a restore reused key versions](recreated-pool-reuses-sequences.md)
+- [`group remove` discarded writes that were not archived yet](removed-group-leaves-gap.md)
+- [Repeating a finished restore advised to discard it](repeated-restore-reports-not-empty.md)
+- [Changing one option of the backup reset its retention](repeated-start-resets-retention.md)
 - [A later directory with a fast clock's term was appointed](restore-admits-fast-clock-directory.md)
 - [A declared restore kept a directory that the operator had not restored](restore-keeps-an-unrestored-directory.md)
+- [A restore wrote a bound pool's split shards to another region](restore-places-child-outside-region.md)
 - [A restore reused key versions and accepted the tokens of lost writes](restore-reuses-sequences.md)
 - [A restore silently continued from a former owner's copy](restore-takes-outdated-copy.md)
 - [A declared restore took a store from a removed later group](restore-takes-store-of-later-group.md)
+- [A restore of copied directories ended the backup silently](restored-copies-have-no-backup.md)
+- [A resumed feed skipped writes if two points had one number](resumed-feed-skipped-writes.md)
+- [An import or export resumed although the cluster had changed](resumed-transfer-of-changed-cluster.md)
+- [`backup restore` returned before the routers knew of the restore](router-unaware-after-restore.md)
+- [A coordinator's slow clock made a restore include later writes](slow-coordinator-clock-misdated-points.md)
+- [Over HTTPS, an upload that the server stopped reading had no timeout](stalled-tls-upload-never-ends.md)
+- [A copy with a truncated log counted as complete](truncated-log-copy.md)
+- [A truncated S3 listing made an old point the latest](truncated-s3-listing.md)
 - [One unrestored directory undid the writes of another group](unconfirmed-term-repairs-metadata.md)
 - [An undeclared restore at format level 2 reused key versions](undeclared-restore-at-level-2.md)
 - [A restore without `cluster restore` reused key versions](undeclared-restore.md)
 - [An undone copy with a higher skip displaced the restored owner](undone-history-with-later-skip.md)
+- [`backup verify` called an archive intact that had vanished during the check](verify-passes-unmounted-archive.md)
+- [`backup verify` checked one child of a split](verify-skips-split-child.md)
 - [A watch across a restore](watch-across-restore.md)
+- [A player's restore dated each write by when its uploader saw it](write-time-came-from-the-uploader.md)
 
 ## Storage, disk space and memory
 
@@ -226,6 +327,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
 - [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
+- [An idle group kept erased values in `log/last-blocks`](erased-values-in-last-blocks.md)
 - [No failover completes beside a follower that has stopped for lack of space](full-follower-blocks-failover.md)
 - [A full primary kept its role after disk stalls of its followers](full-primary-beside-unfit-followers.md)
 - [`HDEL` of many large values](hdel-of-large-values.md)
@@ -250,16 +352,22 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`check-stop` counted a dead coordinator](check-stop-dead-coordinator.md)
 - [`node check-stop` permitted a stop that ended the writes](check-stop-ignores-full-member.md)
 - [`check-stop` counted dead coordinators of an external ZooKeeper](check-stop-with-external-zookeeper.md)
+- [One host's idle connections displaced other hosts' logins](idle-connections-displace-logins.md)
+- [JSON output passed a player's control characters to the terminal](json-passed-control-characters.md)
+- [The last user of the users file could not be removed](last-user-keeps-access.md)
 - [A copy of a local cluster did not start after a coordinator had lost its disk](local-copy-keeps-ensemble.md)
 - [One coordinator's mistyped secret locked out the others](mistyped-secret-locks-out-coordinators.md)
 - [A new cluster stayed at format level 2](new-cluster-at-an-old-level.md)
+- [A no-break space in the users file locked a user out](no-break-space-in-users-file.md)
 - [The membership probe had no TLS](probe-tls.md)
 - [`status` said `ready` while a group could not commit](ready-without-quorum.md)
 - [A new cluster secret locked the coordinators out of an existing ZooKeeper](secret-change-with-external-zookeeper.md)
 - [A router accepted a wrong password under an uninstalled locale](secret-variable-locale.md)
+- [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)
 - [One host's scrapes delayed `/ready`](shared-scrapes.md)
 - [A cluster with Ed25519 or P-521 keys never served](tls-key-types.md)
 - [Thousands of incomplete requests ended a process without any secret](unauthenticated-connection-count.md)
+- [An upgrade right after an election ended the routers of the earlier release](upgrade-overlooks-routers.md)
 - [A client without a secret ended a coordinator](zookeeper-client-port.md)
 - [One peer could fill a coordinator's log](zookeeper-log-flood.md)
 
