@@ -26,6 +26,7 @@ import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     /** The same bound for the messages that each exceed {@link #MAX_RETAINED_BYTES}. A small heap retains none. */
     static final long MAX_OVERSIZED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+    /** The event loops share one heap, so all of them together retain no more than a single one may. */
+    static final long MAX_PROCESS_RETAINED_BYTES = MAX_RETAINED_BYTES + MAX_OVERSIZED_BYTES;
+
+    static final AtomicLong PROCESS_RETAINED_BYTES = new AtomicLong();
+
     /** A connection stops reading while more than one large message, and more than this, waits to be decoded. */
     private static final int MAX_DECODING_BYTES = 8 << 20;
 
@@ -74,6 +80,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private long largeMessageBytes;
     /** The {@link #largeMessages} that only requests and replies may overtake. */
     private int orderedMessageCount;
+
+    /** The requests that the worker thread has not returned as {@link LargeMessage}s yet. */
+    private int encodingCount;
 
     private long decodingBytes;
     private int decodingCount;
@@ -130,8 +139,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             return;
         }
         if (LargeMessage.hasManyArguments(message)) {
-            environment.runBlocking(
-                    WorkerLane.CODEC, () -> new LargeMessage(message), encoded -> writeMessage(message, encoded));
+            encodingCount++;
+            environment.runBlocking(WorkerLane.CODEC, () -> new LargeMessage(message), encoded -> {
+                encodingCount--;
+                writeMessage(message, encoded);
+            });
         } else {
             boolean isQueued =
                     LargeMessage.isLarge(message) || (orderedMessageCount > 0 && !(message instanceof DataMessage));
@@ -193,12 +205,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         return payloadBytes;
     }
 
-    /** Adds or, with {@code sign} -1, removes {@code message}. Returns whether the total is within its limit. */
+    /** Adds or, with {@code sign} -1, removes {@code message}. Returns whether the totals are within their limits. */
     private boolean countRetainedBytes(LargeMessage message, int sign) {
         long payloadBytes = message.getPayloadBytes();
-        return payloadBytes > MAX_RETAINED_BYTES
+        boolean isWithinLoopLimit = payloadBytes > MAX_RETAINED_BYTES
                 ? eventLoop.addOversizedBytes(sign * payloadBytes) <= MAX_OVERSIZED_BYTES
                 : eventLoop.addRetainedBytes(sign * payloadBytes) <= MAX_RETAINED_BYTES;
+        return PROCESS_RETAINED_BYTES.addAndGet(sign * payloadBytes) <= MAX_PROCESS_RETAINED_BYTES && isWithinLoopLimit;
     }
 
     private void writeFragments(long maxBytes) {
@@ -228,7 +241,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     @Override
     public boolean isWritable() {
-        return !isClosed && getUnsentBytes() < HIGH_WATER_MARK_BYTES;
+        return !isClosed && encodingCount == 0 && getUnsentBytes() < HIGH_WATER_MARK_BYTES;
     }
 
     /** Returns true at every second call while a send, or the handshake, is unanswered. */

@@ -8,6 +8,7 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
@@ -22,7 +23,6 @@ final class LargeMessage {
      */
     private static final int MAX_WHOLE_BYTES = 512 << 10;
 
-    private static final int MAX_INLINE_ARGUMENT_COUNT = 8192;
     private static final int MIN_UNCOPIED_BYTES = 16 << 10;
 
     private final ArrayDeque<ByteBuffer> segments = new ArrayDeque<>();
@@ -56,7 +56,8 @@ final class LargeMessage {
 
     /** Returns whether encoding {@code message} would occupy the event loop for too long. */
     static boolean hasManyArguments(Message message) {
-        return message instanceof DataRequest request && request.arguments().length > MAX_INLINE_ARGUMENT_COUNT;
+        return message instanceof DataRequest request
+                && request.arguments().length > AdmissionLimits.MAX_INLINE_ARGUMENT_COUNT;
     }
 
     /** Returns whether later messages may overtake this one. */

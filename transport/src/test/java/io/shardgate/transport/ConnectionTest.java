@@ -277,6 +277,44 @@ class ConnectionTest {
     }
 
     @Test
+    void retainsNoUnsentMessageWhileOtherEventLoopsRetainTheLimitOfTheProcess() throws Exception {
+        Connection.PROCESS_RETAINED_BYTES.addAndGet(Connection.MAX_PROCESS_RETAINED_BYTES);
+        try (TestNode client = new TestNode();
+                TestNode server = new TestNode()) {
+            String address = server.startEchoServer();
+            CompletableFuture<Long> retainedBytes = client.environment.callAsync(() -> {
+                client.environment.getPeer(TestNode.NODE_ID, address).sendMessage(createRequest(1, MEBIBYTE));
+                return client.environment.getBatchingEventLoop().addRetainedBytes(0);
+            });
+            assertThat(retainedBytes.join()).isZero();
+            assertSameRequests(
+                    List.of((DataRequest) takeElement(client.messages)), List.of(createRequest(1, MEBIBYTE)));
+        } finally {
+            Connection.PROCESS_RETAINED_BYTES.addAndGet(-Connection.MAX_PROCESS_RETAINED_BYTES);
+        }
+    }
+
+    @Test
+    void isUnwritableWhileARequestWaitsToBeEncoded() throws Exception {
+        byte[][] arguments =
+                IntStream.range(0, 10_000).mapToObj(_ -> new byte[1]).toArray(byte[][]::new);
+        try (TestNode client = new TestNode();
+                TestNode server = new TestNode()) {
+            String address = server.startEchoServer();
+            Peer peer = client.environment
+                    .callAsync(() -> client.environment.getPeer(TestNode.NODE_ID, address))
+                    .join();
+            CompletableFuture<Boolean> isWritable = client.environment.callAsync(() -> {
+                peer.sendMessage(new DataRequest(1, 2, 3, 4, 5, 6, false, null, arguments));
+                return peer.isWritable();
+            });
+            assertThat(isWritable.join()).isFalse();
+            takeElement(client.messages);
+            assertThat(client.environment.callAsync(peer::isWritable).join()).isTrue();
+        }
+    }
+
+    @Test
     void closesConnectionAboveSendBufferLimit() throws Exception {
         try (TestNode server =
                 new TestNode(new TransportSettings(SecuritySettings.NONE, IoBackend.NIO, 8 * MEBIBYTE))) {

@@ -13,6 +13,9 @@ public final class AdmissionLimits {
     /** The size of a request or reply from which its bytes cost more than its handling; see {@link TrafficClass#BULK}. */
     public static final int BULK_BYTES = 32 << 10;
 
+    /** A request with more arguments is parsed and encoded on the worker thread of its event loop. */
+    public static final int MAX_INLINE_ARGUMENT_COUNT = 8192;
+
     /** The limit on the requests in one queue. */
     public static final int MAX_QUEUE_LENGTH = 16_384;
 

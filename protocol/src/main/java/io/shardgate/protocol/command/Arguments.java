@@ -17,6 +17,9 @@ public final class Arguments {
     private static final int MAX_QUOTED_BYTES = 128;
     private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
+    /** The concurrent collector does not compress references. */
+    private static final int REFERENCE_BYTES = 8;
+
     private Arguments() {}
 
     public static long estimateHeapBytes(byte[][] arguments) {
@@ -25,6 +28,11 @@ public final class Arguments {
             byteCount += argument.length + ARGUMENT_OVERHEAD_BYTES;
         }
         return byteCount;
+    }
+
+    /** Returns the heap of a further array that refers to the elements of {@code arguments}. */
+    public static long estimateCopyBytes(byte[][] arguments) {
+        return (long) REFERENCE_BYTES * arguments.length;
     }
 
     /** Compares {@code argument} with an upper-case ASCII {@code keyword}, ignoring the argument's case. */

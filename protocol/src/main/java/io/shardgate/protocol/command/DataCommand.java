@@ -40,6 +40,21 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
         return keys;
     }
 
+    /** Returns the heap of the steps' own argument arrays, which {@link Arguments#estimateHeapBytes} does not include. */
+    public long estimateStepBytes() {
+        long byteCount = 0;
+        for (int index = 0; index < steps.size(); index++) {
+            DataCommand step = steps.get(index);
+            byteCount += Arguments.estimateCopyBytes(step.arguments) + step.estimateStepBytes();
+        }
+        return byteCount;
+    }
+
+    /** Returns the heap of the arguments and of the steps. */
+    public long estimateHeapBytes() {
+        return Arguments.estimateHeapBytes(arguments) + estimateStepBytes();
+    }
+
     /** Returns the first key, whose hash tag is the scope of a request ID. Only a scan has none. */
     public byte @Nullable [] findFirstKey() {
         for (DataCommand step : steps) {

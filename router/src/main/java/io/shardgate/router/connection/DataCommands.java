@@ -6,7 +6,6 @@ import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
-import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
@@ -163,7 +162,7 @@ final class DataCommands {
         }
         PoolTable pools = router.getPools();
         List<ShardCommand> parts = ShardCommand.splitCommand(command, pools);
-        long requestBytes = Arguments.estimateHeapBytes(command.arguments());
+        long requestBytes = command.estimateHeapBytes();
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
         added.partCount = parts.size();

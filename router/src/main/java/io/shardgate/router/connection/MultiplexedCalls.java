@@ -234,8 +234,9 @@ final class MultiplexedCalls {
             // The client needs the call's shard ID when the reply arrives.
             pushPools();
         }
-        countCall(1, arrival.requestBytes());
-        router.submitRequest(request, new PendingCall(arrival, request));
+        PendingCall call = new PendingCall(arrival, request);
+        countCall(1, call.requestBytes);
+        router.submitRequest(request, call);
     }
 
     /**
@@ -448,7 +449,9 @@ final class MultiplexedCalls {
         PendingCall(Arrival arrival, ShardRequest request) {
             this.arrival = arrival;
             this.callId = arrival.callId();
-            this.requestBytes = arrival.requestBytes();
+            this.requestBytes = arrival.requestBytes()
+                    + Arguments.estimateCopyBytes(request.command().arguments())
+                    + request.command().estimateStepBytes();
             shardId = request.shardId();
             tokenSequence = request.tokenSequence();
             readsSeveralSlots = !request.command().hasSingleSlot();

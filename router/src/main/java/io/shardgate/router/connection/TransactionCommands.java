@@ -225,7 +225,12 @@ final class TransactionCommands {
         PendingCommand exec = new PendingCommand(slots, isWrite, isResp3);
 
         exec.watchStartNanos = queued.watchStartNanos;
-        pipeline.addCommand(exec, queued.byteCount, pending -> sendExec(pending, queued));
+        // The EXEC request and its steps each refer to all arguments again.
+        long copyBytes = 0;
+        for (DataCommand command : queued.commands) {
+            copyBytes += 2 * (Arguments.estimateCopyBytes(command.arguments()) + command.estimateStepBytes());
+        }
+        pipeline.addCommand(exec, queued.byteCount + copyBytes, pending -> sendExec(pending, queued));
     }
 
     private IntStream streamClusterSlots(DataCommand command) {

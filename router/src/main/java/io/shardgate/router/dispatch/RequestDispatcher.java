@@ -8,6 +8,7 @@ import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -19,6 +20,7 @@ import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
 import io.shardgate.router.dispatch.StallObserver.Decision;
+import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.routing.ConcurrencyLimit;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.Node;
@@ -559,10 +561,29 @@ public final class RequestDispatcher {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
         recorder.recordResult(request, result, nowNanos);
+        countUnencodedSends(request, result);
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);
         for (int index = 0; index < duplicates.size(); index++) {
             continueDuplicate(duplicates.get(index), result, nowNanos);
+        }
+    }
+
+    /**
+     * A send that has not been answered may still wait to be encoded, and retains the command. So the command stays counted until the
+     * serial worker thread has run its earlier tasks.
+     */
+    private void countUnencodedSends(RoutedRequest request, CallResult result) {
+        RequestOrigin origin = request.shardRequest.origin();
+        DataCommand command = request.shardRequest.command();
+        int answeredCount = result.status() == Status.EXECUTED || result.status() == Status.DUPLICATE ? 1 : 0;
+        if (origin != null
+                && request.sendCount > answeredCount
+                && command.arguments().length > AdmissionLimits.MAX_INLINE_ARGUMENT_COUNT) {
+            CreditAccount account = origin.credit().getAccount();
+            long commandBytes = command.estimateHeapBytes();
+            account.addDetachedBytes(commandBytes);
+            environment.runBlocking(WorkerLane.CODEC, () -> commandBytes, account::releaseDetachedBytes);
         }
     }
 

@@ -30,6 +30,7 @@ public final class CreditAccount {
     private final CreditPool pool;
     private final Owner owner;
     private long commandBytes;
+    private long detachedBytes;
     private long grantedBytes;
     private boolean isWaiting;
     private boolean isInactive;
@@ -92,9 +93,19 @@ public final class CreditAccount {
         commandBytes += deltaBytes;
     }
 
+    /** Counts memory that a finished command has left outside the connection. It keeps its credit after {@link #closeAccount}. */
+    public void addDetachedBytes(long byteCount) {
+        detachedBytes += byteCount;
+    }
+
+    public void releaseDetachedBytes(long byteCount) {
+        detachedBytes -= byteCount;
+        handleSpareCredit();
+    }
+
     /** Returns the unused credit to the pool. */
     public void settleCredit() {
-        long spareBytes = grantedBytes - (isClosed ? 0 : computeRequiredBytes(0));
+        long spareBytes = grantedBytes - (isClosed ? detachedBytes : computeRequiredBytes(0));
         grantedBytes -= spareBytes;
         if (spareBytes > 0) {
             pool.releaseBytes(this, spareBytes);
@@ -120,23 +131,28 @@ public final class CreditAccount {
         }
     }
 
-    /** Returns all credit. Every later reservation fails. */
+    /** Returns all credit except that of the detached bytes. Every later reservation fails. */
     public void closeAccount() {
         isClosed = true;
-        pool.removeAccount(this);
-        grantedBytes = 0;
+        long spareBytes = Math.max(0, grantedBytes - detachedBytes);
+        pool.removeAccount(this, spareBytes);
+        grantedBytes -= spareBytes;
     }
 
     void deliverGrant(long byteCount) {
         owner.executeTask(() -> {
             isWaiting = false;
             grantedBytes += byteCount;
-            if (isClosed) {
-                settleCredit();
-            } else {
-                owner.handleGrant();
-            }
+            handleSpareCredit();
         });
+    }
+
+    private void handleSpareCredit() {
+        if (isClosed) {
+            settleCredit();
+        } else {
+            owner.handleGrant();
+        }
     }
 
     void deliverEviction() {
@@ -148,7 +164,8 @@ public final class CreditAccount {
     }
 
     private long computeRequiredBytes(long additionalBytes) {
-        long sharedBytes = commandBytes + owner.measureBufferedBytes() + additionalBytes - ALLOWANCE_BYTES;
+        long sharedBytes =
+                commandBytes + detachedBytes + owner.measureBufferedBytes() + additionalBytes - ALLOWANCE_BYTES;
         return Math.ceilDiv(Math.max(0, sharedBytes), UNIT_BYTES) * UNIT_BYTES;
     }
 }

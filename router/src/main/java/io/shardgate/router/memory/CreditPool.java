@@ -189,13 +189,13 @@ public final class CreditPool {
         }
     }
 
-    synchronized void removeAccount(CreditAccount account) {
+    synchronized void removeAccount(CreditAccount account, long spareBytes) {
         waiters.removeAccount(account);
         inactiveHolders.removeAccount(account);
         if (account.equals(evictedAccount)) {
             evictedAccount = null;
         }
-        releaseBytes(account, account.getGrantedBytes());
+        releaseBytes(account, spareBytes);
     }
 
     /** The waiter that holds most goes first. Any other order would divide the pool among requests of which none can complete. */

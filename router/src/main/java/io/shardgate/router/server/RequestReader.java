@@ -5,6 +5,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.router.connection.OutputWait;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Queues the input of one connection, and passes its commands on as far as the connection has credit for them. */
 final class RequestReader {
-    /** A request with more arguments is checked on a worker thread. */
-    private static final int MAX_INLINE_ARGUMENT_COUNT = 8192;
-
     /** Input that no limit of the connection slows down, such as one request or MULTI, is parsed in parts of this size. */
     private static final long MAX_PARSED_BYTES_PER_ITERATION = 128 << 10;
 
@@ -180,7 +178,7 @@ final class RequestReader {
                 if (!connection.isAuthenticated() && exceedsUnauthenticatedLimits()) {
                     connection.refuseClient(
                             parser.discardRequest(EXCESS_INPUT_ERROR).getMessage());
-                } else if (arguments != null && arguments.length > MAX_INLINE_ARGUMENT_COUNT) {
+                } else if (arguments != null && arguments.length > AdmissionLimits.MAX_INLINE_ARGUMENT_COUNT) {
                     parseOnWorker(arguments);
                 } else if (arguments != null) {
                     connection.handleCommand(arguments);
@@ -293,7 +291,8 @@ final class RequestReader {
 
     /** The connection's later commands wait, so they keep their order. */
     private void parseOnWorker(byte[][] arguments) {
-        workerRequestBytes = Arguments.estimateHeapBytes(arguments);
+        // Parsing copies the argument array for the command inside SESSION or CALL, and again for the steps of a TXN.
+        workerRequestBytes = Arguments.estimateHeapBytes(arguments) + 2 * Arguments.estimateCopyBytes(arguments);
         environment.runBlocking(WorkerLane.CODEC, connection.createParseTask(arguments), commandParser -> {
             workerRequestBytes = 0;
             connection.handleCommand(arguments, commandParser);

@@ -85,6 +85,47 @@ class MemoryLimitTest {
         assertThat(reader.owner.account.getCommandBytes()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsAnAnsweredRequestUntilItsOtherSendsAreEncoded(boolean isClosed) {
+        int fieldCount = 100_000;
+        client.sendCommands("HMGET b" + " f".repeat(fieldCount));
+        var firstSend = fixture.takeOnlyRequest();
+        fixture.disconnectPeer(firstSend.address());
+        fixture.sendReply(fixture.takeOnlyRequest(), "*0\r\n", 5);
+        client.serviceConnection();
+        assertThat(client.takeOutput()).isEqualTo("*0\r\n");
+        if (isClosed) {
+            client.owner.account.closeAccount();
+        }
+        assertThat(pool.getGrantedBytes()).isGreaterThan(24L * fieldCount);
+
+        fixture.environment.advanceMillis(1);
+        if (!isClosed) {
+            client.serviceConnection();
+        }
+
+        assertThat(pool.getGrantedBytes()).isZero();
+    }
+
+    /** A field of one byte is an array of 16 bytes, and each argument array has a reference of 8 bytes to it. */
+    @ParameterizedTest
+    @CsvSource({
+        "TXN 100002 HMGET b FIELDS, 2",
+        "SESSION NEW TXN 100002 HMGET b FIELDS, 2",
+        "MULTI;HMGET b FIELDS;EXEC, 3",
+        "MULTIPLEX;CALL 7 -1 0  TXN 100002 HMGET b FIELDS, 3"
+    })
+    void countsEachArgumentArrayOfAPendingRequest(String commands, int arrayCount) {
+        int fieldCount = 100_000;
+        client.sendCommands(commands.replace(" FIELDS", " f".repeat(fieldCount)).split(";", -1));
+        var request = fixture.takeOnlyRequest();
+        assertThat(client.connection.getBufferedBytes()).isGreaterThan(fieldCount * (16L + 8L * arrayCount));
+
+        fixture.sendReply(request, "-ERR test\r\n", 5);
+        assertThat(client.connection.getBufferedBytes()).isZero();
+    }
+
     @Test
     void refusesAWatchWithAnOversizedKey() {
         assertThat(client.sendCommands("WATCH b " + "k".repeat(100_000))).startsWith("-TOOLARGE");
