@@ -96,7 +96,7 @@ public final class RequestDispatcher {
         excessRetryTask = new CoalescedTask(environment, () -> retryExcessRequests(environment.getNanoTime()));
         prober = new GroupProber(routes, reachability);
         duplicateCalls = new DuplicateCalls(environment.getMetrics());
-        outages = new ShardOutages(environment, settings, routes, this);
+        outages = new ShardOutages(environment, settings, routes, this, reachability);
         monitor = new RequestMonitor(environment, routes, this);
         recorder = new RequestRecorder(environment, routes, diagnostics);
     }

@@ -20,7 +20,8 @@ import java.util.Set;
 
 /**
  * Decides when ordered requests stop waiting for a shard. That takes this router's own evidence, because a coordinator that is cut off
- * from a group reports shards that serve. The router suspects a shard after such a report, or once a request has waited as long for it.
+ * from a group reports shards that serve. The router suspects a shard after such a report, or once a request has waited as long for it
+ * while no report can be expected.
  *
  * <p>The evidence is a request timeout without an answer: to the request itself, or to a fresh read with which the router probes each
  * suspected shard. After a failed probe the shard is down until a probe succeeds or its route changes, with or without a
@@ -37,6 +38,7 @@ final class ShardOutages {
     private final Environment environment;
     private final RoutingTable routes;
     private final RequestDispatcher dispatcher;
+    private final ReachabilityReporter reachability;
     private final long timeoutNanos;
     private final Set<Integer> reportedShardIds = new HashSet<>();
     private final Set<Integer> probedShardIds = new HashSet<>();
@@ -44,7 +46,13 @@ final class ShardOutages {
     private final Map<Integer, Long> answerNanosByShardId = new HashMap<>();
     private long reportNanos;
 
-    ShardOutages(Environment environment, RouterSettings settings, RoutingTable routes, RequestDispatcher dispatcher) {
+    ShardOutages(
+            Environment environment,
+            RouterSettings settings,
+            RoutingTable routes,
+            RequestDispatcher dispatcher,
+            ReachabilityReporter reachability) {
+        this.reachability = reachability;
         this.routes = routes;
         this.environment = environment;
         this.dispatcher = dispatcher;
@@ -69,9 +77,16 @@ final class ShardOutages {
         if (request.isOrdered
                 && nowNanos - request.startNanos >= MIN_OUTAGE_NANOS
                 && nowNanos - answerNanosByShardId.getOrDefault(shardId, request.startNanos) >= MIN_OUTAGE_NANOS
+                && !canExpectReport(shardId, nowNanos)
                 && probedShardIds.add(shardId)) {
             environment.deferTask(() -> probeShard(shardId));
         }
+    }
+
+    /** If this router reaches both the coordinator and the shard's group, a shard without a report is only slow. */
+    private boolean canExpectReport(int shardId, long nowNanos) {
+        Group group = routes.findGroup(routes.getShard(shardId).groupId);
+        return reachability.hasCoordinator() && group != null && group.hasAnsweredSince(nowNanos - MIN_OUTAGE_NANOS);
     }
 
     boolean isShardDown(int shardId) {

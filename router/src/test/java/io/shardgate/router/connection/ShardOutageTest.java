@@ -47,6 +47,21 @@ class ShardOutageTest {
     }
 
     @Test
+    void waitsForASlowShardWhoseMembersAnswerWhileTheCoordinatorReportsNoOutage() {
+        client.sendCommands(SAVE);
+        for (int round = 0; round < 200; round++) {
+            fixture.deliverMessage("c0", RouterFixture.INITIAL_MAP);
+            markResponsive("a1");
+            fixture.environment.advanceMillis(100);
+        }
+        assertThat(client.takeOutput()).isEmpty();
+
+        fixture.sendReply(fixture.takeRequests().getFirst(), "+OK\r\n", 2);
+
+        assertThat(client.takeOutput()).isEqualTo("+OK\r\n");
+    }
+
+    @Test
     void servesAReportedShardThatAnswersItsProbe() {
         fixture.reportOutageForMillis(1);
         fixture.sendReply(fixture.takeOnlyRequest(), "+none\r\n", 1);
