@@ -9,6 +9,7 @@ public sealed interface Message
                 FaultMessage,
                 MapMessage,
                 MoveMessage,
+                ReceiptMessage,
                 RecoveryMessage,
                 RepairMessage,
                 ReplicationMessage,
