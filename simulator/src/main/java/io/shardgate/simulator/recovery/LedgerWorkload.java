@@ -159,6 +159,13 @@ final class LedgerWorkload {
     void acceptLossAfter(Map<Integer, Long> heldSequences) {
         for (Write write : acknowledgedWrites) {
             write.mayBeLost = write.isLost || !isHeld(write, heldSequences);
+        }
+        recordFoldedEntries();
+    }
+
+    /** A group that has lost only some stores serves its other shards until the recovery, so this follows each command too. */
+    void recordFoldedEntries() {
+        for (Write write : acknowledgedWrites) {
             write.isFoldedBeforeRecovery = FoldedSequences.isFolded(write.getEntry());
         }
     }

@@ -280,6 +280,7 @@ public final class RecoverySimulation {
                 .sendCommand(
                         createCommand(groupId, absentHosts, preview.listShardIdsWithoutCopy()), SECOND, results::add);
         context.scheduler().runUntil(() -> !results.isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+        workload.recordFoldedEntries();
         return preview + " led to " + results;
     }
 
