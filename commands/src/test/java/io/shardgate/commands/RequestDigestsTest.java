@@ -5,6 +5,7 @@ import static io.shardgate.commands.InMemoryShard.formatReply;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,29 @@ class RequestDigestsTest {
         shard.storePermanentRecord("k", "receipt", digest, ":77");
         assertThat(sendWrite(retry)).isEqualTo(":77");
         assertThat(sendWrite("HSET k sword 2 shield 1 helmet 3")).startsWith("-REQIDREUSED ");
+    }
+
+    /** The hash tags {@code a} and {@code k68769} have one slot. */
+    @ParameterizedTest
+    @CsvSource({"true, ERASETAG a, -REQIDEXPIRED", "false, CANCELREQUEST a receipt, -REQIDREUSED"})
+    void reorderedDeleteDoesNotRunAfterAnErasureOrCancellation(boolean hasRun, String command, String errorCode) {
+        if (hasRun) {
+            sendWrite("DEL a k68769");
+        }
+        assertThat(shard.runLine(command)).startsWith(":");
+        shard.runLine("SET k68769 new");
+
+        assertThat(sendWrite("DEL k68769 a")).startsWith(errorCode);
+        assertThat(shard.runLine("EXISTS k68769")).isEqualTo(":1");
+    }
+
+    @Test
+    void storedReplyOfADeleteOutranksACancellationUnderAnotherTag() {
+        String reply = sendWrite("DEL a k68769");
+        shard.runLine("CANCELREQUEST k68769 receipt");
+
+        assertThat(sendWrite("DEL a k68769")).isEqualTo(reply);
+        assertThat(sendWrite("DEL k68769 a")).isEqualTo(reply);
     }
 
     private String sendWrite(String commandLine) {

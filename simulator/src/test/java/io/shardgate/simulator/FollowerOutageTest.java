@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 /** A primary without followers commits nothing, and its memory must stay bounded. */
@@ -22,18 +25,35 @@ class FollowerOutageTest {
 
     @Test
     void primaryRefusesRetriesOnceTheirRepliesReachTheLimit() {
+        // From the level of expiry on, a primary refuses every write once its followers have been silent for 3 s.
+        checkReplyLimit(FormatLevels.EXPIRY - 1, (_, followers) -> {
+            followers.forEach(Host::killProcess);
+            return () -> followers.forEach(Host::startProcess);
+        });
+    }
+
+    @Test
+    void primaryWhoseFollowersAnswerAndCommitNothingRefusesRetriesAtTheLimit() {
+        checkReplyLimit(FormatLevels.MAX_SUPPORTED, (scenario, followers) -> {
+            List<Fault> stalls = followers.stream()
+                    .map(follower -> follower.getProcess().stallLane(WorkerLane.LOG))
+                    .toList();
+            return () -> stalls.forEach(Fault::endFault);
+        });
+    }
+
+    private static void checkReplyLimit(int formatLevel, BiFunction<Scenario, List<StorageHost>, Fault> outageStarter) {
         StorageLimits limits = new StorageLimits(3_600_000, TAIL_BYTES, 1 << 20, 1 << 20, 1 << 24, 1 << 26);
         Scenario scenario = new Scenario(
                 1,
                 ClusterSettings.createDefault(1, 2, 1)
                         .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
-                // From that level on, a primary refuses every write once its followers have been silent for 3 s.
-                cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.EXPIRY - 1)));
+                cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel)));
         for (int index = 0; index < RETRY_COUNT; index++) {
             scenario.runCall("answered-" + index, "INCR", "count");
         }
         List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
-        followers.forEach(Host::killProcess);
+        Fault outage = outageStarter.apply(scenario, followers);
         List<Envelope> refusals = scenario.recordMessages(envelope ->
                 envelope.message() instanceof DataRefusal refusal && refusal.reason() == RefusalReason.OVERLOADED);
         String[] deposit = {"INCRBY", "gold", "100"};
@@ -49,7 +69,7 @@ class FollowerOutageTest {
         }
 
         assertThat(refusals).isNotEmpty();
-        followers.forEach(Host::startProcess);
+        outage.endFault();
         scenario.retryUntilSuccess(callback -> callback.accept(scenario.runCall("deposit-1", deposit)));
         assertThat(scenario.runCall("", "GET", "gold").getText()).isEqualTo("100");
         scenario.checkRecovery();

@@ -314,7 +314,7 @@ class WrongClockTest {
         if (!hasExpiry) {
             scenario = new Scenario(
                     1,
-                    ClusterSettings.createDefault(1, 1, 2),
+                    ClusterSettings.createDefault(1, 2, 1),
                     cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.EXPIRY - 1)));
         }
     }

@@ -93,7 +93,10 @@ public final class RequestAdmission {
                 : admitPrefixedId(rows, removePrefix(requestId), hashTag, time);
     }
 
-    /** A retry may reorder the keys of {@code DEL}, and so change the first key. This returns the record of the same command under another of their hash tags. */
+    /**
+     * A retry may reorder the keys of {@code DEL}, and so change the first key. This returns the record of the same command under another of their hash tags.
+     * An erased or cancelled record has lost its digest, so it counts for every command whose ID has no record under {@code hashTag}.
+     */
     private static @Nullable RequestRecord findReorderedRecord(
             RowBuffer rows, byte[] requestId, DataCommand command, byte[] hashTag) {
         DataCommand first = findFirstKeyedStep(command);
@@ -102,11 +105,15 @@ public final class RequestAdmission {
         }
         Set<ByteBuffer> visitedTags = new HashSet<>(List.of(ByteBuffer.wrap(hashTag)));
         OptionalLong digest = OptionalLong.empty();
+        RequestRecord refusal = null;
         for (byte[] key : first.getKeys()) {
             byte[] otherTag = Slots.getHashTag(key);
             RequestRecord record =
                     visitedTags.add(ByteBuffer.wrap(otherTag)) ? findStoredRecord(rows, otherTag, requestId) : null;
             if (record == null) {
+                continue;
+            } else if (!record.hasResult()) {
+                refusal = record;
                 continue;
             } else if (digest.isEmpty()) {
                 digest = OptionalLong.of(RequestDigests.computeDigest(
@@ -118,7 +125,7 @@ public final class RequestAdmission {
                 return record;
             }
         }
-        return null;
+        return refusal != null && findStoredRecord(rows, hashTag, requestId) == null ? refusal : null;
     }
 
     private static DataCommand findFirstKeyedStep(DataCommand command) {

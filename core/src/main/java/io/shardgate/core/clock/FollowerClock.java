@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowerClock {
     /** Covers the rounding of the readings, slewing and ordinary jitter. */
-    private static final long MAX_JITTER_MILLIS = 20;
+    static final long MAX_JITTER_MILLIS = 20;
 
     /** A reading that is behind is accepted after others were, for this long. */
     private static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(500);
@@ -32,6 +32,9 @@ final class FollowerClock {
     /** The least delayed of the readings since the last accepted one. */
     private @Nullable Arrival candidate;
 
+    /** An upper bound of the follower's clock minus monotonic time. */
+    private long maxOffsetMillis = Long.MIN_VALUE;
+
     private long behindNanos;
     private long lastArrivalNanos;
 
@@ -49,6 +52,16 @@ final class FollowerClock {
             candidate = null;
             behindNanos = 0;
         }
+    }
+
+    /** The follower took {@code reading} after {@code probeNanos}, however long either message was delayed. */
+    void recordProbeReply(ClockReading reading, long probeNanos) {
+        maxOffsetMillis = reading.timeMillis() - NANOSECONDS.toMillis(probeNanos);
+    }
+
+    /** Returns an upper bound of the clock, or {@code Long.MIN_VALUE} before the first reply to a probe. */
+    long computeMaxMillis(long nowNanos) {
+        return maxOffsetMillis == Long.MIN_VALUE ? Long.MIN_VALUE : maxOffsetMillis + NANOSECONDS.toMillis(nowNanos);
     }
 
     /** Returns null if no recent reading was accepted. */

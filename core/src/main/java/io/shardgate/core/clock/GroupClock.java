@@ -2,6 +2,7 @@ package io.shardgate.core.clock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shardgate.core.clock.StartTimeEstimator.ClockBounds;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.ClockReading;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class GroupClock {
     private final Environment environment;
     private final ProcessClock localClock;
     private final Map<String, FollowerClock> clocksByFollowerId = new LinkedHashMap<>();
+    private final StartTimeEstimator startTimeEstimator = new StartTimeEstimator();
     private @Nullable GroupTime cachedTime;
     private long cachedNanos;
 
@@ -29,7 +31,8 @@ public final class GroupClock {
     /** Loads the code of {@link #getTime}, which would otherwise delay the first writes after a failover. */
     public static void loadClasses() {
         ClockReading reading = new ClockReading(0, 0, true);
-        GroupTime.combineReadings(List.of(reading, reading));
+        GroupTime.combineReadings(List.of(reading, reading))
+                .withStartTime(new StartTimeEstimator().estimateStartTime(0, List.of(new ClockBounds("", 0, 0))));
         new FollowerClock().recordReading(reading, 0);
     }
 
@@ -43,6 +46,14 @@ public final class GroupClock {
         }
     }
 
+    /** Records a reading that the follower took after it had received a message that was sent at {@code probeNanos}. */
+    public void recordProbeReply(String followerId, ClockReading reading, long probeNanos) {
+        clocksByFollowerId.computeIfAbsent(followerId, _ -> new FollowerClock()).recordProbeReply(reading, probeNanos);
+        // An idle primary must also learn which clock is wrong, before it loses a member.
+        cachedTime = null;
+        getTime();
+    }
+
     /** Returns the monotonic time since the primary's process started. */
     public long getUptimeMillis() {
         return localClock.getUptimeMillis();
@@ -52,7 +63,7 @@ public final class GroupClock {
     public GroupTime getTime() {
         long nowNanos = environment.getNanoTime();
         if (cachedTime == null || nowNanos - cachedNanos >= RESOLUTION_NANOS) {
-            cachedTime = GroupTime.combineReadings(listReadings(nowNanos));
+            cachedTime = computeTime(nowNanos);
             cachedNanos = nowNanos;
         }
         return cachedTime;
@@ -63,14 +74,20 @@ public final class GroupClock {
         return Math.floorDiv(environment.getNanoTime(), 1_000_000) - Math.floorDiv(cachedNanos, 1_000_000);
     }
 
-    private List<ClockReading> listReadings(long nowNanos) {
-        List<ClockReading> readings = new ArrayList<>(List.of(localClock.getReading()));
-        for (FollowerClock follower : clocksByFollowerId.values()) {
-            ClockReading reading = follower.findReading(nowNanos);
+    private GroupTime computeTime(long nowNanos) {
+        ClockReading localReading = localClock.getReading();
+        List<ClockReading> readings = new ArrayList<>(List.of(localReading));
+        List<ClockBounds> bounds = new ArrayList<>();
+        for (Map.Entry<String, FollowerClock> follower : clocksByFollowerId.entrySet()) {
+            ClockReading reading = follower.getValue().findReading(nowNanos);
             if (reading != null) {
                 readings.add(reading);
+                long maxMillis =
+                        Math.max(reading.timeMillis(), follower.getValue().computeMaxMillis(nowNanos));
+                bounds.add(new ClockBounds(follower.getKey(), reading.timeMillis(), maxMillis));
             }
         }
-        return readings;
+        return GroupTime.combineReadings(readings)
+                .withStartTime(startTimeEstimator.estimateStartTime(localReading.timeMillis(), bounds));
     }
 }

@@ -10,8 +10,9 @@ import java.util.function.ToLongFunction;
  * What the clocks of a group's reachable members show at one instant, in Unix milliseconds.
  *
  * @param timeMillis the group time: the median of the process clocks, or the earlier of two
- * @param deadlineBaseMillis the start of a new relative deadline: the median of the process clocks, the later of two, or what
- *     {@code timeMillis} becomes if the pending steps last. Either of two clocks may be the wrong one, and a late expiry loses nothing.
+ * @param deadlineBaseMillis the start of a new relative deadline, by {@link StartTimeEstimator}, or what {@code timeMillis} becomes if
+ *     the pending steps last, whichever is later
+ * @param writeTimeMillis the time of a new write, likewise, or 0 if no majority of the clocks decides it
  * @param earliestMillis the earliest process clock or wall clock
  * @param latestMillis the latest process clock or wall clock
  * @param confirmedMillis a time that two confirmed clocks have passed, or 0. Neither one wrong clock nor a short error of
@@ -22,6 +23,7 @@ import java.util.function.ToLongFunction;
 public record GroupTime(
         long timeMillis,
         long deadlineBaseMillis,
+        long writeTimeMillis,
         long earliestMillis,
         long latestMillis,
         long confirmedMillis,
@@ -29,11 +31,10 @@ public record GroupTime(
         int clockCount) {
     private static final long MAX_AGREED_SKEW_MILLIS = 60_000;
 
-    /** {@code readings} has at least one element, and all are of the same instant. */
+    /** {@code readings} has at least one element, and all are of the same instant. The result needs {@link #withStartTime}. */
     static GroupTime combineReadings(List<ClockReading> readings) {
         int medianIndex = (readings.size() - 1) / 2;
-        long[] times = sortTimes(readings, ClockReading::timeMillis);
-        long timeMillis = times[medianIndex];
+        long timeMillis = sortTimes(readings, ClockReading::timeMillis)[medianIndex];
         long[] laterTimes = sortTimes(readings, ClockReading::getLaterMillis);
         List<ClockReading> confirmed = new ArrayList<>();
         int confirmedAgreeingCount = 0;
@@ -47,7 +48,8 @@ public record GroupTime(
         }
         return new GroupTime(
                 timeMillis,
-                Math.max(times[times.length / 2], laterTimes[medianIndex]),
+                laterTimes[medianIndex],
+                laterTimes[medianIndex],
                 sortTimes(readings, ClockReading::getEarlierMillis)[0],
                 laterTimes[laterTimes.length - 1],
                 confirmed.size() < 2
@@ -56,6 +58,18 @@ public record GroupTime(
                                 - ProcessClock.MAX_SLEWED_MILLIS,
                 confirmedAgreeingCount >= 2,
                 readings.size());
+    }
+
+    GroupTime withStartTime(StartTimeEstimator.StartTime start) {
+        return new GroupTime(
+                timeMillis,
+                Math.max(deadlineBaseMillis, start.deadlineBaseMillis()),
+                start.writeTimeMillis() == 0 ? 0 : Math.max(writeTimeMillis, start.writeTimeMillis()),
+                earliestMillis,
+                latestMillis,
+                confirmedMillis,
+                isAgreed,
+                clockCount);
     }
 
     private static boolean isNear(ClockReading reading, long timeMillis) {

@@ -73,8 +73,9 @@ final class CutResponder {
             GroupTime time = primary.getGroupClock().getTime();
             if (time.clockCount() >= 2) {
                 long ageMillis = primary.getGroupClock().getTimeAgeMillis();
-                minTimeMillis = time.deadlineBaseMillis() + ageMillis;
-                maxTimeMillis = time.latestMillis() + ageMillis;
+                // Without a majority of the members' clocks, the coordinator's clock decides between the two.
+                minTimeMillis = Math.max(time.timeMillis(), time.writeTimeMillis()) + ageMillis;
+                maxTimeMillis = Math.max(time.latestMillis(), time.writeTimeMillis()) + ageMillis;
             }
         }
         return new CutReply(

@@ -36,6 +36,7 @@ final class FollowerLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerLink.class);
     private static final int MAX_APPEND_BYTES = 256 << 10;
     private static final long HEARTBEAT_INTERVAL_NANOS = 80 * MILLISECOND;
+    private static final long CLOCK_PROBE_INTERVAL_NANOS = SECOND;
     private static final long SILENCE_NANOS = 700 * MILLISECOND;
     private static final long SNAPSHOT_TIMEOUT_NANOS = 10 * SECOND;
 
@@ -45,6 +46,7 @@ final class FollowerLink {
     private final Primary primary;
     private final SendWindow window;
     private final int position;
+    private final long startNanos;
     private Member member;
     private Peer peer;
     private @Nullable FollowReply session;
@@ -65,6 +67,7 @@ final class FollowerLink {
     private long sentNanos;
     private long lastMessageNanos;
 
+    private long nextClockProbeNanos;
     private long pendingProbeId;
     private long confirmedProbeId;
     private long pendingReadBatchId;
@@ -78,6 +81,7 @@ final class FollowerLink {
         this.member = member;
         this.peer = context.environment().getPeer(member.nodeId(), member.address());
         this.lastMessageNanos = context.getNanoTime();
+        this.startNanos = lastMessageNanos;
         this.window = new SendWindow(lastMessageNanos);
     }
 
@@ -222,7 +226,10 @@ final class FollowerLink {
             endSession();
         }
         // The heartbeat goes first: an announcement after a long silence would make the follower end a valid session.
-        if (session != null && context.getNanoTime() - sentNanos >= HEARTBEAT_INTERVAL_NANOS && peer.isWritable()) {
+        boolean isClockProbeOverdue = context.getNanoTime() - nextClockProbeNanos >= CLOCK_PROBE_INTERVAL_NANOS;
+        if (session != null
+                && (context.getNanoTime() - sentNanos >= HEARTBEAT_INTERVAL_NANOS || isClockProbeOverdue)
+                && peer.isWritable()) {
             sendAppend(List.of());
         }
         if (session == null || isUnreachable()) {
@@ -323,6 +330,7 @@ final class FollowerLink {
         retainedIndex = nextIndex;
         sentCommitIndex = 0;
         sentRoleVersion = -1;
+        nextClockProbeNanos = context.getNanoTime();
         // A blank follower cannot commit the submitted batch, and needs the entries after it to be verified.
         primary.expediteFlush();
         peer.sendMessage(session);
@@ -335,6 +343,9 @@ final class FollowerLink {
         retainedIndex = Math.max(retainedIndex, durableIndex + 1);
         confirmedProbeId = Math.max(confirmedProbeId, ack.probeId());
         primary.getGroupClock().recordReading(member.nodeId(), ack.clock());
+        if (ack.probeId() < 0) {
+            primary.getGroupClock().recordProbeReply(member.nodeId(), ack.clock(), startNanos - 1 - ack.probeId());
+        }
         window.recordAck(durableIndex, context.getNanoTime());
     }
 
@@ -368,12 +379,21 @@ final class FollowerLink {
                 sentRoleVersion,
                 route.syncFollower().nodeId().equals(member.nodeId()),
                 sentAsyncFollowerLagging,
-                pendingProbeId));
+                pendingProbeId != 0 ? pendingProbeId : startClockProbeIfDue()));
         pendingProbeId = 0;
         if (!entries.isEmpty()) {
             recordSentEntries(entries);
         }
         sentCommitIndex = Math.min(getCommitIndex(), nextIndex - 1);
+    }
+
+    /** Returns 0, or a probe ID that encodes {@code sentNanos}. It is negative, so its echo confirms no read index. */
+    private long startClockProbeIfDue() {
+        if (sentNanos - nextClockProbeNanos < 0) {
+            return 0;
+        }
+        nextClockProbeNanos = sentNanos + CLOCK_PROBE_INTERVAL_NANOS;
+        return startNanos - 1 - sentNanos;
     }
 
     private void recordSentEntries(List<LogEntry> entries) {

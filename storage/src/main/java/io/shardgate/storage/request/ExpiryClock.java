@@ -32,6 +32,12 @@ final class ExpiryClock {
         return isEnabled() ? groupClock.getTime().deadlineBaseMillis() + getAgeMillis() : 0;
     }
 
+    /** Returns the time of a new write, or 0 if no majority of the members' clocks decides it. */
+    long computeWriteTime() {
+        long timeMillis = groupClock.getTime().writeTimeMillis();
+        return timeMillis == 0 ? 0 : timeMillis + getAgeMillis();
+    }
+
     private long getAgeMillis() {
         return Math.min(groupClock.getTimeAgeMillis(), MAX_EXTRAPOLATION_MILLIS);
     }

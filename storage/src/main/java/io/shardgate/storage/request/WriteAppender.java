@@ -40,10 +40,9 @@ record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space, Me
         }
     }
 
-    /** No single wrong clock changes this time, so a primary without a second clock logs none. */
+    /** No single wrong clock changes this time, so a primary without a majority of clocks logs none. */
     private long computeWriteTime() {
-        return data.state().getFormatLevel() >= FormatLevels.WRITE_TIMES && clock.getExpiryMillis() != 0
-                ? clock.computeDeadlineBase()
-                : ShardWrite.NO_TIME;
+        long timeMillis = data.state().getFormatLevel() >= FormatLevels.WRITE_TIMES ? clock.computeWriteTime() : 0;
+        return timeMillis == 0 ? ShardWrite.NO_TIME : timeMillis;
     }
 }
