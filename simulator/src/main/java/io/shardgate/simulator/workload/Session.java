@@ -234,6 +234,10 @@ public final class Session {
         // The client of release 0.2.0 cannot import the entry of a child.
         boolean isFolding = isReleasedClient
                 && entries.findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) == SessionToken.NO_SEQUENCE;
+        // The router's own errors return the sent entry and announce no shard, so the token's splits count too.
+        int knownShardId = ShardIds.streamPath(players.findSmallestShardId(request.player))
+                .filter(shardId -> entries.getSequence(shardId) != SessionToken.NO_SEQUENCE)
+                .reduce(request.player.shardId, Math::max);
         List<String> arguments =
                 new ArrayList<>(List.of("CALL", "1", sequence, request.isFresh ? "1" : "0", request.requestId));
         arguments.addAll(request.command);
@@ -246,13 +250,8 @@ public final class Session {
                 isFolding ? List.of("MULTIPLEX", "POOLS") : List.of("MULTIPLEX", "POOLS", "TRANSACTIONS", "SPLITS"),
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
-                    if (reply.getElement(2).hasErrorPrefix("CROSSSLOT")) {
-                        // The router returns the sent entry, without announcing its shard on this new connection.
-                        finish.accept(reply.getElement(2));
-                        return;
-                    }
                     long encodedSequence = Long.parseLong(reply.getElement(1).getText());
-                    int shardId = connection.listAnnouncedShardIds().stream().reduce(request.player.shardId, Math::max);
+                    int shardId = connection.listAnnouncedShardIds().stream().reduce(knownShardId, Math::max);
                     SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
                     token = (CallSequences.dropsOtherEntries(encodedSequence)
                                     ? raised.foldOtherEntries(shardId)
