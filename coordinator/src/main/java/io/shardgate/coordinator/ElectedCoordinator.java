@@ -58,6 +58,7 @@ import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.SurveyMessage.ObservedCommit;
@@ -188,6 +189,10 @@ final class ElectedCoordinator {
                 backups.handleMessage(sender, reply);
                 restore.handleMessage(reply);
             }
+            case ReceiptMessage.ReceiptReply reply -> {
+                recoveries.transactionChecks.handleReply(reply);
+                adminService.handleStateChange();
+            }
             case Holdings holdings -> recoveries.handleHoldings(holdings);
             case RecoveryMessage.TermHistoryReply reply -> recoveries.appointmentRepair.handleReply(reply);
             case FaultReply reply -> handleFaultReply(sender, reply);
@@ -288,6 +293,7 @@ final class ElectedCoordinator {
     private void runTick() {
         placement.handleTick();
         outages.reportIfDue();
+        recoveries.receiptRetention.handleTick();
         context.scheduleTask(PlacementManager.TICK_MILLIS, this::runTick);
     }
 

@@ -14,6 +14,7 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.admin.AdminCommand.CheckTransactions;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.RestoreCluster;
@@ -70,6 +71,11 @@ public final class RecoveryCommands {
         RecoveryPreview preview = recovery.findPreview();
         recovery.discardPreview();
         return toResult(preview);
+    }
+
+    AdminResult checkTransactions(long requestId, CheckTransactions command) throws AdminCommandException {
+        requireInitialized();
+        return recoveries.transactionChecks.checkPage(requestId, command.cursor());
     }
 
     private static AdminResult toResult(@Nullable RecoveryPreview preview) {
