@@ -4,10 +4,15 @@ import io.shardgate.commands.WriteResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Environment;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The replies of a primary that wait for a commit. They have a size limit of their own, because a retry adds a reply but no
  * log entry, and a primary without followers commits nothing.
+ *
+ * <p>Invariant: a reply is sent only once a follower has acknowledged this term after the request arrived. For a request without
+ * an entry of its own, that takes a confirmation, because a later primary may have erased the stored reply.
  */
 final class PendingReplies {
     private static final int REPLY_OVERHEAD_BYTES = 256;
@@ -17,12 +22,20 @@ final class PendingReplies {
     private final Environment environment;
     private final Responder responder;
     private final UnloggedPlainWrites plainWrites;
+    private final ReadConfirmations confirmations;
     private final long maxBytes;
     private final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
+    private final Map<StorageRequest, PendingReply> unconfirmedReplies = new HashMap<>();
     private final WriteLatency latency = new WriteLatency();
     private long usedBytes;
 
-    PendingReplies(Environment environment, Responder responder, UnloggedPlainWrites plainWrites, long maxBytes) {
+    PendingReplies(
+            Environment environment,
+            Responder responder,
+            UnloggedPlainWrites plainWrites,
+            ReadConfirmations confirmations,
+            long maxBytes) {
+        this.confirmations = confirmations;
         this.environment = environment;
         this.plainWrites = plainWrites;
         this.responder = responder;
@@ -44,10 +57,36 @@ final class PendingReplies {
     /** Holds the reply until the log entry at {@code index} has committed. */
     void addReply(long index, StorageRequest call, WriteResult result) {
         plainWrites.recordExecution(call);
+        replies.add(reserveReply(index, call, result));
+    }
+
+    /** Holds the committed {@code result} of an equal request, for which {@code call} has waited, until the term is confirmed. */
+    void addSharedReply(StorageRequest call, WriteResult result) {
+        requestConfirmation(reserveReply(0, call, result));
+    }
+
+    /** Returns false if no reply of this term waits for the confirmation of {@code call}. */
+    boolean sendConfirmedReply(StorageRequest call) {
+        PendingReply pending = unconfirmedReplies.remove(call);
+        if (pending != null) {
+            sendReply(pending, environment.getNanoTime());
+        }
+        return pending != null;
+    }
+
+    /** Frees the reply of a {@code call} that was refused while it waited for its confirmation. */
+    void discardReply(StorageRequest call) {
+        PendingReply pending = unconfirmedReplies.isEmpty() ? null : unconfirmedReplies.remove(call);
+        if (pending != null) {
+            usedBytes -= pending.sizeBytes();
+        }
+    }
+
+    private PendingReply reserveReply(long index, StorageRequest call, WriteResult result) {
         // The responder already limits the reserved bytes of large requests.
         long sizeBytes = REPLY_OVERHEAD_BYTES + call.requestBytes - call.reservedBytes + result.reply().length;
         usedBytes += sizeBytes;
-        replies.add(new PendingReply(index, call, result, sizeBytes));
+        return new PendingReply(index, call, result, sizeBytes);
     }
 
     void sendCommittedReplies(long commitIndex) {
@@ -57,17 +96,32 @@ final class PendingReplies {
         long nowNanos = environment.getNanoTime();
         while (!replies.isEmpty() && replies.element().index() <= commitIndex) {
             PendingReply pending = replies.remove();
-            usedBytes -= pending.sizeBytes();
-            latency.recordWrite(nowNanos - pending.call().readNanos);
-            WriteResult result = pending.result();
-            responder.sendReply(pending.call(), result.reply(), result.sequence(), result.isDuplicate());
+            if (pending.result().changes().isEmpty()) {
+                requestConfirmation(pending);
+            } else {
+                sendReply(pending, nowNanos);
+            }
         }
     }
 
-    /** Ends the term; a later one commits or discards the uncommitted writes. */
+    private void requestConfirmation(PendingReply pending) {
+        discardReply(pending.call());
+        unconfirmedReplies.put(pending.call(), pending);
+        confirmations.addCall(pending.call());
+    }
+
+    private void sendReply(PendingReply pending, long nowNanos) {
+        usedBytes -= pending.sizeBytes();
+        latency.recordWrite(nowNanos - pending.call().readNanos);
+        WriteResult result = pending.result();
+        responder.sendReply(pending.call(), result.reply(), result.sequence(), result.isDuplicate());
+    }
+
+    /** Ends the term; a later one commits or discards the uncommitted writes. An unconfirmed request is dispatched again. */
     void refuseReplies() {
         replies.forEach(pending -> responder.sendRefusal(pending.call(), RefusalReason.OUTCOME_UNKNOWN));
         replies.clear();
+        unconfirmedReplies.clear();
         usedBytes = 0;
     }
 }

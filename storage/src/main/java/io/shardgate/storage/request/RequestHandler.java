@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -102,10 +103,13 @@ public final class RequestHandler {
                 new LargeWriteWindow(context.environment(), this::measureBacklog, this::dispatchCall, this::refuseCall);
         this.duplicateWrites = new DuplicateRequests(context.getMetrics(), "write");
         this.responder = new Responder(
-                context, data, roles, duplicateWrites, call -> queueWrite(call, context.getNanoTime()), call -> {
-                    largeWrites.endStep(call);
-                    plainWrites.removeWrite(call);
-                });
+                context,
+                data,
+                roles,
+                duplicateWrites,
+                call -> queueWrite(call, context.getNanoTime()),
+                this::addSharedReply,
+                this::handleAnswer);
         this.readQueue = new AdmissionQueue(
                 context.environment(),
                 READ_BATCH_SIZE,
@@ -141,6 +145,7 @@ public final class RequestHandler {
                 context.environment(),
                 responder,
                 plainWrites,
+                confirmations,
                 context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
@@ -351,6 +356,16 @@ public final class RequestHandler {
         }
     }
 
+    private void addSharedReply(StorageRequest duplicate, WriteResult result) {
+        pendingReplies.addSharedReply(duplicate, result);
+    }
+
+    private void handleAnswer(StorageRequest call) {
+        largeWrites.endStep(call);
+        plainWrites.removeWrite(call);
+        pendingReplies.discardReply(call);
+    }
+
     private void dispatchCalls(List<StorageRequest> calls) {
         for (int i = 0; i < calls.size() && calls.size() > 1; i++) {
             DataRequest request = calls.get(i).request;
@@ -510,11 +525,11 @@ public final class RequestHandler {
     }
 
     private void queueConfirmed(StorageRequest call) {
-        if (call.isWrite()) {
-            continueConfirmed(call);
-        } else {
+        if (!call.isWrite()) {
             call.isConfirmed = true;
             readQueue.submitCall(call, context.getNanoTime());
+        } else if (!pendingReplies.sendConfirmedReply(call)) {
+            continueConfirmed(call);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.commands.WriteResult;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -18,6 +19,7 @@ import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +35,18 @@ final class Responder {
     private final RequestMemoryLimit memoryLimit;
     private final DuplicateRequests duplicateWrites;
     private final Consumer<StorageRequest> writeSubmitter;
+    private final BiConsumer<StorageRequest, WriteResult> sharedReplyHandler;
 
-    /** {@code writeSubmitter} gets each duplicate of a write that cannot share its answer. */
+    /** {@code sharedReplyHandler} gets each duplicate of a write that can share its answer, and {@code writeSubmitter} the others. */
     Responder(
             NodeContext context,
             MemberData data,
             RoleManager roles,
             DuplicateRequests duplicateWrites,
             Consumer<StorageRequest> writeSubmitter,
+            BiConsumer<StorageRequest, WriteResult> sharedReplyHandler,
             Consumer<StorageRequest> answerListener) {
+        this.sharedReplyHandler = sharedReplyHandler;
         this.duplicateWrites = duplicateWrites;
         this.writeSubmitter = writeSubmitter;
         this.answerListener = answerListener;
@@ -74,7 +79,8 @@ final class Responder {
             // An error may concern only one attempt, such as the clock of its router.
             if (reply[0] != '-' && shard != null && isTokenValid(shard, duplicate.request.tokenSequence())) {
                 duplicate.transactionSequence = call.transactionSequence;
-                sendReply(duplicate, reply, sequence, true);
+                sharedReplyHandler.accept(
+                        duplicate, new WriteResult(reply, List.of(), sequence, true, false, List.of()));
             } else {
                 writeSubmitter.accept(duplicate);
             }
