@@ -55,6 +55,20 @@ class HalfDoneTradeTest extends RecoveryFixture {
     }
 
     @Test
+    void checkContinuesAfterAFullPage() {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        for (int count = 0; count < 2_500; count++) {
+            runTrade(false);
+        }
+        scenario.runForMillis(CONFIRMATION_MILLIS);
+
+        recoverFrom(survivor, lag);
+
+        assertThat(checkTransactions().lostParts()).hasSize(2_500);
+    }
+
+    @Test
     void checkFindsTheTradeAfterSplitsOfBothShards() {
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(survivor);

@@ -25,8 +25,12 @@ final class LogRecovery {
 
     private LogRecovery() {}
 
-    /** {@code invalidPaths} are spares without a valid header. */
-    private record ValidLog(List<SegmentScan> scans, List<Path> invalidPaths, int nextRecordNumber) {}
+    /**
+     * @param invalidPaths spares without a valid header
+     * @param mayLackSuccessor a block copy is of an absent segment, which is either a released one or a lost one
+     */
+    private record ValidLog(
+            List<SegmentScan> scans, List<Path> invalidPaths, int nextRecordNumber, boolean mayLackSuccessor) {}
 
     /** Fills {@code index} and {@code pool}, and returns the writer. No record of a corrupt log is erased. */
     static SegmentWriter recoverLog(SegmentIo io, SegmentPool pool, LogIndex index, long scannedBytes)
@@ -56,7 +60,10 @@ final class LogRecovery {
     /** Returns the index that a start would build from the segments at {@code paths}, and changes no file. */
     static LogIndex inspectLog(List<Path> paths) throws IOException {
         LogIndex index = new LogIndex();
-        ValidLog _ = validateLog(new InspectionIo(), paths, index, Long.MAX_VALUE);
+        ValidLog log = validateLog(new InspectionIo(), paths, index, Long.MAX_VALUE);
+        if (log.mayLackSuccessor()) {
+            throw createMissingSegmentError(log.scans());
+        }
         return index;
     }
 
@@ -83,14 +90,13 @@ final class LogRecovery {
             }
         }
         int nextRecordNumber = replayScans(scans, getTailIndex(scans), index);
-        if (!scans.isEmpty()) {
-            checkLastBatches(scans, new BlockBackups(io, segments.getLast()).readBackups());
-        }
-        return new ValidLog(scans, invalidPaths, nextRecordNumber);
+        boolean mayLackSuccessor =
+                !scans.isEmpty() && checkLastBatches(scans, new BlockBackups(io, segments.getLast()).readBackups());
+        return new ValidLog(scans, invalidPaths, nextRecordNumber, mayLackSuccessor);
     }
 
-    /** The block copies show where the last two batches have ended. Only the later batch can be torn. */
-    private static void checkLastBatches(List<SegmentScan> scans, List<BlockBackups.Backup> backups) {
+    /** The block copies show where the last two batches have ended. Only the later batch can be torn. Returns {@link ValidLog#mayLackSuccessor}. */
+    private static boolean checkLastBatches(List<SegmentScan> scans, List<BlockBackups.Backup> backups) {
         int knownCount = 0;
         int incompleteCount = 0;
         for (BlockBackups.Backup backup : backups) {
@@ -105,14 +111,21 @@ final class LogRecovery {
         // No segment follows a spare. The batch before the first one of the only segment can be in a released segment.
         boolean mayBeReleased =
                 scans.size() == 1 && knownCount > 0 && lastSegment.number() != SegmentPool.FIRST_SEGMENT_NUMBER;
-        if (knownCount < backups.size() && !hasSpare(scans) && !mayBeReleased) {
-            throw new CorruptionException("the log segments after segment=" + lastSegment.path() + " are missing");
+        boolean lacksSegment = knownCount < backups.size() && !hasSpare(scans);
+        if (lacksSegment && !mayBeReleased) {
+            throw createMissingSegmentError(scans);
         } else if (incompleteCount > 1) {
             SegmentScan tail = scans.get(getTailIndex(scans));
             throw new CorruptionException(
                     "the records of segment=" + tail.segment().path() + " end at offset=" + tail.endOffset()
                             + ", before the end of a synced batch");
         }
+        return lacksSegment;
+    }
+
+    private static CorruptionException createMissingSegmentError(List<SegmentScan> scans) {
+        return new CorruptionException(
+                "the log segments after segment=" + scans.getLast().segment().path() + " are missing");
     }
 
     private static int getTailIndex(List<SegmentScan> scans) {

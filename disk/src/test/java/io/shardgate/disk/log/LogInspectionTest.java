@@ -60,6 +60,21 @@ class LogInspectionTest extends LogTestBase {
         assertRefused("are missing");
     }
 
+    /** The same files remain if a node has released the segment of its second last batch, so a start accepts them. */
+    @Test
+    void copyOfTheOnlySegmentBeforeTheLastBatchIsRefused() throws IOException {
+        Path keptSegment = writeLog();
+        fixture.openLog().appendEntries(createEntries(BATCH_COUNT + 1, 3, PAYLOAD_BYTES));
+        fixture.closeLog();
+        for (Path segment : fixture.listSegments()) {
+            if (!segment.equals(keptSegment)) {
+                Files.delete(segment);
+            }
+        }
+
+        assertThatThrownBy(this::inspectLog).hasMessageContaining("are missing");
+    }
+
     @Test
     void damagedLastBlockIsRestoredFromItsCopyWithoutAChangeOfTheFile() throws IOException {
         SegmentedLog log = fixture.openLog();
