@@ -6,9 +6,9 @@
 
 **Cause.** The router's clock chose the start of a relative deadline between the members' clocks, so that host had two votes.
 
-**Fix.** Only members count: the median of three, or the later of two. With two readings, "the earlier member and the router share a wrong clock" and "the later member is wrong" give the primary
-the same input, and only the later start loses nothing in both.
+**Fix.** Only members count. The first version took the median of three, or the later of two, and argued that two readings cannot tell which clock is wrong. That overlooked the readings from before the third member went down,
+and that the router's clock had also made up for delayed readings. It caused [three regressions](later-of-two-clocks-misdates-writes.md), whose fix is the present rule.
 
-**Cost.** While one member is down and another is ahead, a new relative deadline is late by that offset, and `TTL` is too small. A correct router used to prevent that.
+**Cost.** See that entry.
 
 **Test.** `ExpiryTest.wrongClockOfAFollowerAndARouterTogetherDoesNotShiftADeadline`.

@@ -7,8 +7,8 @@ later deletion, and `changes --since` omitted that write.
 
 **Cause.** The log had no times. A segment's time was the uploader's clock when it learned of the commit, which for a move's target or a restarted member is the time of the replay.
 
-**Fix.** From format level 5 on, the primary puts a time into the write's payload, which moves and the archive copy unchanged. It is the start of relative deadlines: the router's clock, clamped between
-the median and the latest of the members' clocks. A primary that has no second clock logs none. Readers ignore the uploader's time. A write without a time lies between the restore points around it, and a player's
+**Fix.** From format level 5 on, the primary puts a time into the write's payload, which moves and the archive copy unchanged. It is the time that
+[a majority of the members' clocks](later-of-two-clocks-misdates-writes.md) decides. A primary without such a majority logs none. Readers ignore the uploader's time. A write without a time lies between the restore points around it, and a player's
 restore refuses a time between those if the write is of its tag.
 
 Rejected before they were built: the median of the members alone lags by the delay of their readings, and is the earlier of two while a member is down. A time entry every 10 ms does not travel with a move.
