@@ -11,7 +11,7 @@ a member is down, for as long as the corrected clocks agree. Without a majority,
 
 Rejected before it was built: the coordinator as the third vote on deadlines. It may share the host of a slow member, and keys would expire early again.
 
-**Cost.** At most one more acknowledgement per follower and second. The probe is an append with a negative probe ID, which 0.3.0 echoes too. While the primary's own clock is wrong, deadlines are late and write times early, by up to a round trip.
+**Cost.** The probe is a negative probe ID in one append per second, which the next acknowledgement echoes. 0.3.0 echoes it at once. While the primary's own clock is wrong, deadlines are late and write times early, by up to a round trip.
 
 **Still open.** A primary that has not seen the wrong clock beside both others, as after a failover, starts deadlines late by the offset of a clock that is ahead. That is better than 0.3.0's rule, which lost keys.
 

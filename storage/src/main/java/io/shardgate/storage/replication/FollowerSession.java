@@ -88,6 +88,11 @@ final class FollowerSession {
     private long knownCommitIndex;
     private long acknowledgedIndex;
     private long acknowledgedNanos;
+
+    /** The clock probe that the next acknowledgement echoes, or 0. */
+    private long clockProbeId;
+
+    private long clockProbeNanos;
     private long sessionMessageNanos;
 
     FollowerSession(
@@ -211,7 +216,14 @@ final class FollowerSession {
         }
         knownCommitIndex = Math.max(knownCommitIndex, append.commitIndex());
         delayInjector.submitEvent(append);
-        if (append.probeId() != 0) {
+        if (append.probeId() < 0 && clockProbeId == 0) {
+            clockProbeId = append.probeId();
+            clockProbeNanos = context.getNanoTime();
+        } else if (append.probeId() != 0) {
+            if (append.probeId() < 0) {
+                // Only read index probes were acknowledged since the last clock probe.
+                clockProbeId = 0;
+            }
             sendAck(append.probeId());
         }
     }
@@ -373,6 +385,13 @@ final class FollowerSession {
         return Math.min(matchIndex, log.getDurableIndex());
     }
 
+    /** A clock probe's ID is its negated send time, so the echo excludes the time for which it waited here. */
+    private long takeClockProbeEcho() {
+        long echoId = clockProbeId == 0 ? 0 : clockProbeId - (context.getNanoTime() - clockProbeNanos);
+        clockProbeId = 0;
+        return echoId;
+    }
+
     /** While the tail index is full the acknowledged index stays, which stops the primary's stream. */
     void sendAck(long probeId) {
         if (state == State.STREAMING && !data.replicas().isTailAbove(1)) {
@@ -383,7 +402,7 @@ final class FollowerSession {
                 term,
                 sessionId,
                 acknowledgedIndex,
-                probeId,
+                probeId != 0 ? probeId : takeClockProbeEcho(),
                 context.clock().getReading(),
                 data.member().isVerified(),
                 data.replicas().isTailAbove(NEARLY_FULL_TAIL_FRACTION)));
