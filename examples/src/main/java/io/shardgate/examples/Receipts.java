@@ -53,10 +53,12 @@ public final class Receipts {
     /** Step 2, on both shards: marks the claim and adds the gold. Returns false if it was added before. */
     private static boolean grantClaim(Session session, Claim claim) {
         String claimKey = getClaimKey(claim.receiptId());
+        // Servers with the example of release 0.3.0 check and record their grants only in this hash.
+        String receiptsKey = claim.player().getKey("receipts");
         return session.executeCommand(new Transaction()
                         .requireFieldMissing(claimKey, GRANTED_FIELD)
-                        // The earlier form of this example recorded its grants only here.
-                        .requireFieldMissing(claim.player().getKey("receipts"), claim.receiptId())
+                        .requireFieldMissing(receiptsKey, claim.receiptId())
+                        .addCommand(Commands.setField(receiptsKey, claim.receiptId(), Long.toString(claim.gold())))
                         .addCommand(Commands.setField(claimKey, GRANTED_FIELD, "1"))
                         .addCommand(Commands.incrementField(
                                 claim.player().getProfileKey(), Player.GOLD_FIELD, claim.gold()))

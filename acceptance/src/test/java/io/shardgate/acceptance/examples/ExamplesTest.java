@@ -249,6 +249,17 @@ class ExamplesTest {
     }
 
     @Test
+    void recordsTheGrantInTheHashThatEarlierServersCheck() {
+        Player payer = createPlayer(0, 0, 0);
+        Session session = client.createSession();
+
+        Receipts.grantReceipt(session, payer, "redelivered receipt", 500);
+
+        assertThat(session.executeCommand(Commands.getField(payer.getKey("receipts"), "redelivered receipt")))
+                .contains("500");
+    }
+
+    @Test
     void completesTheClaimOfACrashedServer() {
         Player payer = createPlayer(0, 0, 0);
         Player other = createPlayer(1, 0, 0);
