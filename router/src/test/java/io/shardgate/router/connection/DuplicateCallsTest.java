@@ -5,24 +5,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.router.RouterFixture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class DuplicateCallsTest {
     private final RouterFixture fixture = new RouterFixture();
     private final RecordingClient client = new RecordingClient(fixture.router);
+    private final boolean supportsTransactions;
 
-    @ParameterizedTest
-    @CsvSource({"5 0 r INCR b, 9", "5 0  HLEN b, 9"})
-    void duplicateGetsTheReplyOfItsOriginal(String call, long expectedSequence) {
-        sendCalls(call, call);
-        fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
+    DuplicateCallsTest(boolean supportsTransactions) {
+        this.supportsTransactions = supportsTransactions;
+    }
 
-        assertThat(client.takeOutput())
-                .isEqualTo("*3\r\n:1\r\n:9\r\n:4\r\n*3\r\n:2\r\n:" + expectedSequence + "\r\n:4\r\n");
+    @Test
+    void duplicateGetsTheReplyOfItsOriginal() {
+        sendCalls("5 0 r INCR b", "5 0 r INCR b");
+        assertOneRequestAnswersBothCalls();
+    }
+
+    /** Without the option TRANSACTIONS, every read is fresh. */
+    @Test
+    void duplicateReadGetsTheReplyOfItsOriginalUnlessItIsFresh() {
+        sendCalls("5 0  HLEN b", "5 0  HLEN b");
+        if (supportsTransactions) {
+            assertOneRequestAnswersBothCalls();
+        } else {
+            assertThat(fixture.takeRequests())
+                    .hasSize(2)
+                    .allMatch(request -> request.message().isFresh());
+        }
     }
 
     @Test
@@ -31,7 +50,10 @@ class DuplicateCallsTest {
         fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
 
         assertThat(client.takeOutput().replace("\r\n", " "))
-                .isEqualTo("*3 :1 :9 :4 >2 $12 participants *3 $1 2 $1 0 $1 9 *3 :2 :-2 :4 ");
+                .isEqualTo(
+                        supportsTransactions
+                                ? "*3 :1 :9 :4 >2 $12 participants *3 $1 2 $1 0 $1 9 *3 :2 :-2 :4 "
+                                : "*3 :1 :9 :4 *3 :2 :" + FoldedSequences.foldSequence(9) + " :4 ");
     }
 
     @ParameterizedTest
@@ -50,6 +72,7 @@ class DuplicateCallsTest {
 
     @Test
     void duplicateAlsoDropsTheEntriesOfOtherShards() {
+        client.sendCommands("MULTIPLEX TRANSACTIONS");
         sendCalls("5 0 r INCR b", "5 0 r INCR b");
         var request = fixture.takeOnlyRequest();
 
@@ -77,8 +100,13 @@ class DuplicateCallsTest {
         assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:9\r\n:4\r\n*3\r\n:3\r\n:9\r\n:4\r\n");
     }
 
+    private void assertOneRequestAnswersBothCalls() {
+        fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
+        assertThat(client.takeOutput()).isEqualTo("*3\r\n:1\r\n:9\r\n:4\r\n*3\r\n:2\r\n:9\r\n:4\r\n");
+    }
+
     private void sendCalls(String firstCall, String secondCall) {
-        client.sendCommands("MULTIPLEX TRANSACTIONS", "CALL 1 " + firstCall);
+        client.sendCommands(supportsTransactions ? "MULTIPLEX TRANSACTIONS" : "MULTIPLEX", "CALL 1 " + firstCall);
         fixture.environment.advanceMillis(60);
         client.sendCommands("CALL 2 " + secondCall);
     }
