@@ -25,3 +25,5 @@ other entries, and so does, in `CALL`, a duplicate or an error on a folded one. 
 **The simulator's check.** Those tokens had been empty, and so were never checked. They are now folded, and a recovery refuses a folded entry even if it has kept the write, which is an open bug. `KeptTokenIsAccepted`
 therefore exempts a token that was folded before a recovery. It first noted that at the loss of the disks, which failed the seeds 833, 853 and 1353: a group can serve its other shards until a late recovery. It now does so
 after each command too. A model that had not written this change checked that unfolded tokens keep the strict rule.
+An independent model tester then found the exemption too wide: it covered groups without a recovery and any error, and cleared earlier refusals. It now covers only `BADTOKEN` for a folded entry
+whose shard has had a forced recovery since that sequence, according to the coordinator's appointments.

@@ -42,9 +42,6 @@ final class LedgerWorkload {
         boolean mayBeLost;
         boolean wasTokenRefused;
 
-        /** Any later forced recovery of its shard refuses a folded entry. */
-        boolean isFoldedBeforeRecovery;
-
         Write(Player player, String field) {
             this.player = player;
             this.field = field;
@@ -93,6 +90,7 @@ final class LedgerWorkload {
     private final SimulationContext context;
     private final SeededRandom random;
     private final Players players;
+    private final RecoveryOutcomes outcomes;
     private final List<Write> acknowledgedWrites = new ArrayList<>();
     private final Map<Long, List<Integer>> shardIdsByVersion = new HashMap<>();
     private final List<Runnable> openTransactions = new ArrayList<>();
@@ -101,8 +99,9 @@ final class LedgerWorkload {
     private int remainingWriteCount;
     private boolean isStopped;
 
-    LedgerWorkload(SimulatedCluster cluster) {
+    LedgerWorkload(SimulatedCluster cluster, RecoveryOutcomes outcomes) {
         this.cluster = cluster;
+        this.outcomes = outcomes;
         this.context = cluster.getContext();
         this.random = context.random();
         this.players = new Players(cluster, random.nextInt(1, 4));
@@ -160,14 +159,6 @@ final class LedgerWorkload {
         for (Write write : acknowledgedWrites) {
             write.mayBeLost = write.isLost || !isHeld(write, heldSequences);
         }
-        recordFoldedEntries();
-    }
-
-    /** A group that has lost only some stores serves its other shards until the recovery, so this follows each command too. */
-    void recordFoldedEntries() {
-        for (Write write : acknowledgedWrites) {
-            write.isFoldedBeforeRecovery = FoldedSequences.isFolded(write.getEntry());
-        }
     }
 
     int getAcknowledgedWriteCount() {
@@ -220,10 +211,9 @@ final class LedgerWorkload {
                             "LostTokenIsRefused",
                             write);
                 } else {
-                    if (write.isFoldedBeforeRecovery
-                            && runUntilAnswered(write.createTokenRead()).isError()) {
+                    if (isFoldedBeforeRecovery(write.player, write.getEntry())
+                            && runUntilAnswered(write.createTokenRead()).hasErrorPrefix("BADTOKEN")) {
                         write.token = SessionToken.NEW;
-                        write.wasTokenRefused = false;
                     }
                     checkInvariant(!write.wasTokenRefused, "KeptTokenIsAccepted", write);
                     if (keptCount++ < CHECKED_KEPT_WRITE_COUNT) {
@@ -299,9 +289,17 @@ final class LedgerWorkload {
         }
     }
 
+    /** A shard refuses an {@code entry} that was folded before its forced recovery, even if it has kept the write. */
+    private boolean isFoldedBeforeRecovery(Player player, long entry) {
+        return FoldedSequences.isFolded(entry)
+                && outcomes.hasRecoveryAfter(player::isInShard, FoldedSequences.unfoldSequence(entry));
+    }
+
     private void sendTokenRead(Write write) {
+        long entry = write.getEntry();
         sendCommand(write.createTokenRead(), reply -> {
-            write.wasTokenRefused |= reply.hasErrorPrefix("BADTOKEN") && !write.isLost;
+            write.wasTokenRefused |=
+                    reply.hasErrorPrefix("BADTOKEN") && !write.isLost && !isFoldedBeforeRecovery(write.player, entry);
             checkInvariant(reply.isError() || !getResult(reply).isNull(), "TokenRead", write);
         });
     }

@@ -79,7 +79,7 @@ public final class RecoverySimulation {
         this.cluster = cluster;
         this.losesStores = random.nextBoolean(0.3);
         this.survivingData = new SurvivingData(context.scheduler());
-        this.workload = new LedgerWorkload(cluster);
+        this.workload = new LedgerWorkload(cluster, outcomes);
         cluster.getNetwork().addObserver(survivingData);
         cluster.getNetwork().addObserver(outcomes);
         cluster.addDiskObserver(outcomes);
@@ -280,7 +280,6 @@ public final class RecoverySimulation {
                 .sendCommand(
                         createCommand(groupId, absentHosts, preview.listShardIdsWithoutCopy()), SECOND, results::add);
         context.scheduler().runUntil(() -> !results.isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-        workload.recordFoldedEntries();
         return preview + " led to " + results;
     }
 
