@@ -2,11 +2,13 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,56 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void tokenOfATradeRetriedWhileItsParticipantIsDownIsRefusedWhereItsPartWasLost() {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        runTrade("NEW", key);
+        scenario.runForMillis(2_000);
+        loseOtherDisks(survivor, lag);
+
+        // Unlike runCommand, a pipeline has no reply timeout, so it waits until the router reports the outage.
+        Reply retry = scenario.awaitFirst(scenario.startPipeline(
+                "SESSION NEW REQID trade TXN 3 SET " + otherKey + " 1 3 SET " + key + " traded"));
+        runRecovery(new RecoverGroup(survivor.getGroupId()));
+
+        assertWriteIsLostAndRefused(retry.getElement(0).getText());
+    }
+
+    @Test
+    @ExpectedFailure("the read with the token of a lost write")
+    void tokenOfATradeRetriedAfterTheRecoveryIsRefusedWhereItsPartWasLost() {
+        loseParticipantPart();
+
+        assertWriteIsLostAndRefused(runTrade("NEW", key));
+    }
+
+    @Test
+    @ExpectedFailure("the read with the token of a lost write")
+    void tokenOfTheStoredReplyOfATradeIsRefusedWhereItsPartWasLost() {
+        String token = loseWrite(() -> {
+            runTrade("NEW", key);
+            scenario.runForMillis(2_000);
+            Reply stored = scenario.runCommand("SESSION", "NEW", "GETREPLY", otherKey, "trade");
+            assertThat(stored.getElement(1).isNull()).isFalse();
+            return stored.getElement(0).getText();
+        });
+
+        assertWriteIsLostAndRefused(token);
+    }
+
+    @Test
+    @ExpectedFailure("the read with the token of a lost write")
+    void mergeWithATokenFromAfterTheRecoveryKeepsTheRefusalOfALostWrite() {
+        String lostToken = loseWrite(this::incrementCounter);
+        String laterToken = readCounter("NEW").getElement(0).getText();
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+
+        Reply merged = scenario.runCommand("TOKENMERGE", lostToken, laterToken);
+
+        assertWriteIsLostAndRefused(merged.getText());
+    }
+
+    @Test
     void tokenOfARetriedWriteIsRefusedIfThatWasLost() {
         String token = loseWrite(() -> {
             runOrder();
@@ -153,6 +205,21 @@ class TradeRecoveryTest extends RecoveryFixture {
         String token = write.get();
         recoverFrom(survivor, lag);
         return token;
+    }
+
+    private void loseParticipantPart() {
+        loseWrite(() -> {
+            String token = runTrade("NEW", key);
+            scenario.runForMillis(2_000);
+            return token;
+        });
+    }
+
+    private void assertWriteIsLostAndRefused(String token) {
+        assertThat(readCounter("NEW").getElement(1).isNull()).isTrue();
+        assertThat(readCounter(token))
+                .as("the read with the token of a lost write")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
     private String runOrder() {

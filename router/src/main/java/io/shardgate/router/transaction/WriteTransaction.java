@@ -79,7 +79,7 @@ final class WriteTransaction {
                 new CommitDecision(attempt.homeKey(), List.of()),
                 List.of(),
                 result -> callback.accept(
-                        CommitCommands.isRetryError(result.reply()) ? failure : result.asTransactionResult(List.of())));
+                        CommitCommands.isRetryError(result.reply()) ? failure : addUnknownParticipants(result)));
     }
 
     private void decideAttempt(Attempt attempt, List<CallResult> votes) {
@@ -141,7 +141,22 @@ final class WriteTransaction {
                 read,
                 current -> callback.accept(
                         current.isError()
-                                ? stored.asTransactionResult(List.of())
+                                ? addUnknownParticipants(stored)
                                 : current.withReply(stored.reply()).asTransactionResult(votes)));
+    }
+
+    /**
+     * Returns the home's {@code result} as that of the transaction. A stored reply names each participant with sequence 0, which precedes
+     * the original vote, so that the participant refuses the session after any forced recovery.
+     */
+    private CallResult addUnknownParticipants(CallResult result) {
+        List<CallResult> votes = new ArrayList<>();
+        for (int partIndex = 1;
+                result.isDuplicateResult() && partIndex < plan.parts().size();
+                partIndex++) {
+            int shardId = attempts.context.computeShardId(plan.getKey(partIndex));
+            votes.add(new CallResult(Status.DUPLICATE, result.reply(), 0, 0, shardId));
+        }
+        return result.asTransactionResult(votes);
     }
 }
