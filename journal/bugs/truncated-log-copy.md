@@ -9,7 +9,8 @@ Its restore had 1,500 of 1,800 keys, or, if the copy had `last-blocks`, the node
 so both took a truncation for a torn tail.
 
 **Fix.** Both call `LogRecovery.validateLog`; the inspection keeps restored blocks in memory. A segment below its capacity is damage, because it gets its name only after that
-capacity is durable. So is a log that ends before both block copies, of which only the later can be of a torn batch, and one that lacks their segment. From format level 3, a copy
+capacity is durable. So is a log that ends before both block copies, of which only the later can be of a torn batch. Only the inspection
+also refuses a log that lacks their segment: the first version refused that at a start too, and `PowerLossTest` showed that both copies can be of a released segment. From format level 3, a copy
 without a whole `last-blocks` has a defect.
 
 **Cost.** A node that starts on a truncated log now quarantines its directory and is rebuilt. Before, it served as a member with an old disk.

@@ -27,7 +27,7 @@ final class LogRecovery {
 
     /**
      * @param invalidPaths spares without a valid header
-     * @param mayLackSuccessor a block copy is of an absent segment, which is either a released one or a lost one
+     * @param mayLackSuccessor a block copy is of an absent segment, which is lost, or else released; after a power loss, both copies can be that old
      */
     private record ValidLog(
             List<SegmentScan> scans, List<Path> invalidPaths, int nextRecordNumber, boolean mayLackSuccessor) {}
@@ -62,7 +62,8 @@ final class LogRecovery {
         LogIndex index = new LogIndex();
         ValidLog log = validateLog(new InspectionIo(), paths, index, Long.MAX_VALUE);
         if (log.mayLackSuccessor()) {
-            throw createMissingSegmentError(log.scans());
+            throw new CorruptionException("the log segments after segment="
+                    + log.scans().getLast().segment().path() + " are missing");
         }
         return index;
     }
@@ -107,25 +108,14 @@ final class LogRecovery {
                 }
             }
         }
-        Segment lastSegment = scans.getLast().segment();
-        // No segment follows a spare. The batch before the first one of the only segment can be in a released segment.
-        boolean mayBeReleased =
-                scans.size() == 1 && knownCount > 0 && lastSegment.number() != SegmentPool.FIRST_SEGMENT_NUMBER;
-        boolean lacksSegment = knownCount < backups.size() && !hasSpare(scans);
-        if (lacksSegment && !mayBeReleased) {
-            throw createMissingSegmentError(scans);
-        } else if (incompleteCount > 1) {
+        if (incompleteCount > 1) {
             SegmentScan tail = scans.get(getTailIndex(scans));
             throw new CorruptionException(
                     "the records of segment=" + tail.segment().path() + " end at offset=" + tail.endOffset()
                             + ", before the end of a synced batch");
         }
-        return lacksSegment;
-    }
-
-    private static CorruptionException createMissingSegmentError(List<SegmentScan> scans) {
-        return new CorruptionException(
-                "the log segments after segment=" + scans.getLast().segment().path() + " are missing");
+        // No segment follows a spare.
+        return knownCount < backups.size() && !hasSpare(scans);
     }
 
     private static int getTailIndex(List<SegmentScan> scans) {

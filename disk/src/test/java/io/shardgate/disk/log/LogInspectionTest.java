@@ -48,8 +48,9 @@ class LogInspectionTest extends LogTestBase {
         assertRefused("synced");
     }
 
+    /** A power loss can leave block copies of a released segment, so a start accepts these files. */
     @Test
-    void missingLastSegmentsAreRefused() throws IOException {
+    void copyWithoutItsLastSegmentsIsRefused() throws IOException {
         Path lastUsedSegment = writeLog();
         for (Path segment : fixture.listSegments()) {
             if (segment.compareTo(lastUsedSegment) >= 0) {
@@ -57,7 +58,7 @@ class LogInspectionTest extends LogTestBase {
             }
         }
 
-        assertRefused("are missing");
+        assertThatThrownBy(this::inspectLog).hasMessageContaining("are missing");
     }
 
     /** The same files remain if a node has released the segment of its second last batch, so a start accepts them. */
