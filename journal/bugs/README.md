@@ -8,6 +8,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A cancellation on a deposed primary moved a session back in time](cancellation-rewinds-session.md)
 - [Folding as the protocol page said corrupted an entry](documented-fold-corrupts-entry.md)
 - [A merge, a retry or an error hid a lost write from its session](dropped-entry-hides-lost-write.md)
+- [A former primary returned an erased player's stored reply](former-primary-returned-erased-reply.md)
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
@@ -46,6 +47,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Late writes that no stall check saw](late-write-after-short-stall.md)
 - [Many pipelines of large values get errors](many-pipelines-of-large-values.md)
 - [The memory of requests below 16 KiB](memory-of-small-requests.md)
+- [`TOKENMERGE` with a token from after a forced recovery hides a lost write (open)](merge-with-later-token-hides-lost-write.md)
 - [Migrating connections ended a router](migration-copies-floors.md)
 - [Pipelined MGETs waited for one timeout after another](multi-slot-reads-in-outage.md)
 - [An oversized request got two replies](oversized-request-answered-twice.md)
@@ -55,13 +57,17 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A client that did not read kept other clients' large reads refused](replies-of-an-inactive-client.md)
 - [Copies of a reply ended a router](reply-copies.md)
 - [A resent pipeline read the state after its own write](resent-read-before-write.md)
+- [Resent reads of a million fields ended a router](resent-reads-ended-router.md)
 - [`AUTH` after `RESET` closed a used connection](reset-closed-used-connection.md)
 - [Finished commands filled a router's heap](retained-last-command.md)
 - [A retried unlock overtook a refused save](retry-overtakes-refused-save.md)
 - [A refused save held no slot in a connection's second outage](second-outage-starts-no-hold.md)
+- [Open: `SIGTERM` can cut a pipeline that is still arriving](sigterm-cuts-arriving-pipeline.md)
 - [`SIGTERM` dropped the input in a router's socket](sigterm-dropped-socket-input.md)
+- [The simulated client recorded a child's entry under its root](simulated-client-misfiled-an-entry.md)
 - [A slow write of a closed connection overwrote a newer value](slow-execution-of-a-closed-write.md)
 - [A slow reader was closed for reading nothing](slow-reader-is-closed.md)
+- [A slow shard was declared down](slow-shard-was-declared-down.md)
 - [Connections that wait in the accept queue through a stall](stalled-accept-queue.md)
 - [A write that got `TIMEOUT` replaced a later write of its connection](timed-out-resend-overtook-later-write.md)
 - [Refusals without a shard map were not counted](uncounted-refusals-without-map.md)
@@ -97,6 +103,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
 - [The retry of an applied trade got `TOOLARGE`](retried-trade-gets-toolarge.md)
 - [After the retry of a trade, a session saw half of another](retried-trade-hides-a-later-trade.md)
+- [The token of a retried trade missed a participant's lost part (partly open)](retried-trade-omits-participant.md)
 - [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)
 - [An acknowledged trade was never applied, and its keys stayed locked](trade-never-resolved.md)
@@ -130,6 +137,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The Python client could not resolve a host name after the main thread had returned](python-resolver-uses-default-executor.md)
 - [A signal handler deadlocked the blocking Python client](python-signal-handler-deadlock.md)
 - [The receipt example granted a payment again after `ERASETAG`](receipt-granted-after-erasure.md)
+- [The receipt example paid twice beside a server with the example of 0.3.0](receipt-granted-by-both-example-versions.md)
 - [`OVERLOADED` and `CLOSED` waited for the application's common pool](refusals-on-the-common-pool.md)
 - [The retry budget delayed the writes of a throttled shard](retry-budget-delays-throttled-writes.md)
 - [`scanKeys` refused its own cursor](scan-keys-cursor.md)
