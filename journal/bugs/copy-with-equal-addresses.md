@@ -9,7 +9,6 @@
 **Fix.** The rule is deleted, so the two sides need a coordinator process in common, as in 0.2.0. The addresses are no longer sent, so nodes of 0.3.0 refuse such a router too.
 Comparing resolved addresses was rejected, because no promise may depend on an address.
 
-**Cost.** [One outage](isolated-process-and-restarted-node.md) returns: a process that reaches no coordinator while all of them and a storage node restart is refused by that node, until it reaches one. The node has the
-same input in both cases.
+**Cost.** [One outage](isolated-process-and-restarted-node.md) returns: a process that reaches no coordinator while all of them and a storage node restart is refused by that node, until it reaches one.
 
 **Test.** `ServerIdentityTest.refusesTheRouterOfACopyWithTheSameCoordinatorAddresses`. It replaces a test that required the acceptance.

@@ -8,6 +8,7 @@
 
 **Fix.** A start also reads the records that its disk ID has left at other paths. They can show a missing entry, but never supply the continuity ID. Each file stores its path, so no format changes.
 
-**Cost.** If a copy of a disk has run further on the same host, without a restore, the original counts as old.
+**Cost.** If a copy of a disk has run further on the same host, without a restore, the original counts as old, and a group of such disks needs `group recover`. Its host has the same records as one whose
+current disk was moved and then lost. The acceptance test of a copy beside its original now gives the copy its own records, as on another host.
 
 **Tests.** `ContinuityRecordTest.oldDisksAtOtherPathsStopTheGroup`, `ContinuityDirectoryTest.findsTheRecordsOfADiskAtOtherPaths`.

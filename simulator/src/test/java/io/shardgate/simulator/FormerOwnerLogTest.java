@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups are recovered at once from old disks. Only the log of group 2 has their later writes. */
 @ParameterizedClass
-@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES})
+@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES, FormatLevels.MAX_SUPPORTED})
 class FormerOwnerLogTest extends RecoveryFixture {
     private final boolean hasUniqueSequences;
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens, key versions and watches tell the writes that a forced recovery kept from those that it lost. */
 @ParameterizedClass
-@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES})
+@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES, FormatLevels.MAX_SUPPORTED})
 class LostHistoryTest extends RecoveryFixture {
     private final boolean hasUniqueSequences;
 
