@@ -7,6 +7,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -14,8 +15,10 @@ import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +127,42 @@ class HalfDoneTradeTest extends RecoveryFixture {
         assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS))
                 .hasSize(1);
         assertThat(checkTransactions().watermarkMillis()).isPositive();
+    }
+
+    @Test
+    @ExpectedFailure("the keys that the check names")
+    void checkNamesAThirdSideThatWasLostWithTheHome() {
+        String thirdKey = scenario.players.getShardPlayers(0).getLast().getProfileKey() + ":item";
+        assertThat(Slots.computeSlot(thirdKey.getBytes(UTF_8))).isNotEqualTo(Slots.computeSlot(key.getBytes(UTF_8)));
+
+        TransactionCheck check = checkAfterLosingTrade(
+                "TXN", "3", "SET", key, "traded", "3", "SET", otherKey, "traded", "3", "SET", thirdKey, "traded");
+
+        assertThat(check.lostParts().stream()
+                        .flatMap(part -> Stream.concat(Stream.of(part.key()), part.otherKeys().stream()))
+                        .map(namedKey -> new String(namedKey, UTF_8)))
+                .contains(key, otherKey)
+                .as("the keys that the check names")
+                .contains(thirdKey);
+    }
+
+    @Test
+    @ExpectedFailure("the listed parts of a trade that has all its writes")
+    void checkOmitsALostPartWithoutWrites() {
+        TransactionCheck check = checkAfterLosingTrade("TXN", "3", "SET", otherKey, "traded", "2", "GET", key);
+
+        assertThat(check.lostParts())
+                .as("the listed parts of a trade that has all its writes")
+                .isEmpty();
+    }
+
+    private TransactionCheck checkAfterLosingTrade(String... command) {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        assertThat(scenario.runCommand(command).isError()).isFalse();
+        scenario.runForMillis(CONFIRMATION_MILLIS);
+        recoverFrom(survivor, lag);
+        return checkTransactions();
     }
 
     private void runTrade(boolean isHomeInGroup0) {

@@ -140,7 +140,8 @@ public final class Receipts {
             if (row[0] == Role.HOME.code) {
                 addParticipants(attemptId, decision, parts);
             } else if (row[0] == Role.WRITER.code) {
-                parts.add(new TransactionPart(attemptId, decision.homeKey(), decision.listParticipantKeys()));
+                parts.add(new TransactionPart(
+                        attemptId, decision.homeKey(), decision.listParticipantKeys(), TransactionPart.HOME_SEQUENCE));
             }
         }
     }
@@ -151,7 +152,11 @@ public final class Receipts {
             List<byte[]> otherKeys = new ArrayList<>(participantKeys);
             otherKeys.remove(index);
             otherKeys.addFirst(decision.homeKey());
-            parts.add(new TransactionPart(attemptId, participantKeys.get(index), otherKeys));
+            parts.add(new TransactionPart(
+                    attemptId,
+                    participantKeys.get(index),
+                    otherKeys,
+                    decision.participants().get(index).prepareSequence()));
         }
     }
 

@@ -50,6 +50,6 @@ public record TransactionCheck(List<TransactionPart> lostParts, List<Integer> un
         Set<byte[]> otherKeys = new TreeSet<>(Arrays::compareUnsigned);
         otherKeys.addAll(first.otherKeys());
         otherKeys.addAll(second.otherKeys());
-        return new TransactionPart(first.attemptId(), first.key(), List.copyOf(otherKeys));
+        return new TransactionPart(first.attemptId(), first.key(), List.copyOf(otherKeys), first.prepareSequence());
     }
 }

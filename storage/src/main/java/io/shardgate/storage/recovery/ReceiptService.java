@@ -10,6 +10,7 @@ import io.shardgate.core.message.ReceiptMessage.ReceiptScan;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.TransactionPart;
 import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.RequestHandler;
@@ -48,19 +49,24 @@ public final class ReceiptService {
                 });
             case ReceiptLookup lookup ->
                 findShard(lookup.shardId()).ifPresent(shard -> {
-                    // Without a forced recovery, only a part from before the format level of receipts lacks one.
-                    boolean hasLoss = new LostRanges(shard.getLostRanges()).hasLossAfter(0);
-                    sendPage(
-                            coordinator,
-                            lookup.queryId(),
-                            shard,
-                            rows -> Receipts.listMissingParts(rows, hasLoss ? lookup.parts() : List.of()));
+                    LostRanges lostRanges = new LostRanges(shard.getLostRanges());
+                    List<TransactionPart> parts = lookup.parts().stream()
+                            .filter(part -> isPossiblyLost(part, lostRanges))
+                            .toList();
+                    sendPage(coordinator, lookup.queryId(), shard, rows -> Receipts.listMissingParts(rows, parts));
                 });
             case ReceiptExpiry expiry ->
                 requests.findRetentionStartMillis()
                         .ifPresent(startMillis -> discardReceipts(startMillis - expiry.ageMillis()));
             case ReceiptReply _ -> {}
         }
+    }
+
+    /** A missing row proves no loss, because a part that finished before the format level of receipts has none either. */
+    private static boolean isPossiblyLost(TransactionPart part, LostRanges lostRanges) {
+        return part.prepareSequence() == TransactionPart.HOME_SEQUENCE
+                ? lostRanges.hasLossAfter(0)
+                : lostRanges.isWriteLost(part.prepareSequence());
     }
 
     private void discardReceipts(long timeMillis) {

@@ -1,0 +1,85 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.TransactionCheck;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.ControlMessage.FormatNotice;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Only one side of a trade finishes at the format level of receipts. Then group 0 is recovered without a loss. */
+class TradeCheckAfterUpgradeTest extends RecoveryFixture {
+    private static final long CONFIRMATION_MILLIS = 5_000;
+
+    private final String otherKey =
+            scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
+
+    TradeCheckAfterUpgradeTest() {
+        super(2, 2, FormatLevels.TRANSACTIONS);
+    }
+
+    @BeforeEach
+    void installCurrentRelease() {
+        for (Host host : scenario.cluster.getHosts()) {
+            host.killProcess();
+            host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED);
+            host.startProcess();
+            scenario.runForMillis(3_000);
+            scenario.cluster.waitUntilHealthy();
+        }
+    }
+
+    @Test
+    void participantThatResolvedBeforeTheUpgradeIsNotListed() {
+        Fault delay = scenario.network.dropMessages(TradeFixture.isCommand(CommandType.TXNFORGET));
+        runTrade(otherKey, key);
+        scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
+        delay.endFault();
+
+        assertNoPartIsListedAfterRecovery();
+    }
+
+    @Test
+    @ExpectedFailure("the listed parts of a complete trade")
+    void homeThatDeletedItsDecisionBeforeItsUpgradeIsNotListed() {
+        Fault delay = scenario.network.dropMessages(
+                Scenario.hasReceiver(scenario.getPrimary(0)).and(Scenario.hasType(FormatNotice.class)));
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(new AdminCommand.UpgradeCluster(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, _ -> {});
+        scenario.runForMillis(CONFIRMATION_MILLIS);
+        runTrade(key, otherKey);
+        delay.endFault();
+
+        assertNoPartIsListedAfterRecovery();
+    }
+
+    private void runTrade(String homeKey, String participantKey) {
+        assertThat(scenario.runCommand("TXN", "3", "SET", homeKey, "traded", "3", "SET", participantKey, "traded")
+                        .isError())
+                .isFalse();
+        scenario.runForMillis(CONFIRMATION_MILLIS);
+    }
+
+    private void assertNoPartIsListedAfterRecovery() {
+        scenario.runForMillis(CONFIRMATION_MILLIS);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        recoverFrom(survivor, stopReplicationTo(survivor));
+
+        assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + key + " " + otherKey)))
+                .hasToString("[traded, traded]");
+        TransactionCheck check = TransactionCheck.checkAllShards(
+                command -> scenario.cluster.runCommand(command, AdminResult.LostParts.class));
+        assertThat(check.uncheckedShardIds()).isEmpty();
+        assertThat(check.lostParts()).as("the listed parts of a complete trade").isEmpty();
+    }
+}
