@@ -155,6 +155,50 @@ class TransferFaultTest {
     }
 
     @Test
+    void sourceAtMaxmemoryIsImportedWithTheDeadlineOfEachValue() throws IOException {
+        source.psetex("subscription", 3_600_000, "trial");
+        source.hset("player", "gold", "1");
+        AtomicBoolean isQueueing = new AtomicBoolean();
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        // Unlike Valkey, Redis 6 and 7 refuse to queue a read at maxmemory.
+        try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> {
+            String name = arguments.getFirst();
+            if (name.equals("MULTI") || name.equals("EXEC")) {
+                isQueueing.set(name.equals("MULTI"));
+            } else if (isQueueing.get()) {
+                return "-OOM command not allowed when used memory > 'maxmemory'.\r\n";
+            } else if (arguments.equals(List.of("PEXPIRETIME", "subscription")) && !isReplaced.getAndSet(true)) {
+                source.set("subscription", "paid");
+            }
+            return null;
+        })) {
+            runTransfer(routerPort, "import", formatUrl(proxy.getPort())).assertSuccess();
+        }
+
+        assertThat(jedis.get("subscription")).isEqualTo("paid");
+        assertThat(jedis.pttl("subscription")).isEqualTo(-1);
+        assertThat(jedis.hgetAll("player")).isEqualTo(Map.of("gold", "1"));
+    }
+
+    @Test
+    void importFailsIfAShardRefusesItsInitialSequence() throws IOException {
+        source.set("gold", "1");
+        Path file = Files.writeString(directory.resolve("input"), "{\"key\":\"gold\",\"value\":1}");
+        for (Object input : List.of(file, formatUrl(valkey.getPort()))) {
+            AtomicBoolean isRecovered = new AtomicBoolean();
+            // After a forced recovery, a shard accepts only new sessions.
+            try (CommandProxy proxy = new CommandProxy(() -> routerPort, arguments -> {
+                isRecovered.compareAndSet(false, arguments.contains("SET"));
+                return isRecovered.get() && arguments.getFirst().equals("SESSION") && !arguments.contains("NEW")
+                        ? "-BADTOKEN the token is ahead of the shard\r\n"
+                        : null;
+            })) {
+                runTransfer(proxy.getPort(), "import", input).assertFailure("a forced recovery during the import");
+            }
+        }
+    }
+
+    @Test
     void importResumesOnlyIfTheClusterIsUnchanged() throws Exception {
         writeKeys(source, "1");
         IntFunction<RunningCommand> importer = port -> startTransfer(routerPort, "import", formatUrl(port));

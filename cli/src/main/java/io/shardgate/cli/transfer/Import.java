@@ -109,7 +109,8 @@ public final class Import implements AutoCloseable {
     }
 
     private void copyFile(FileSource source) throws IOException {
-        ProgressFile progressFile = createProgressFile(source);
+        RecoveryDetector detector = new RecoveryDetector(clusterConnection);
+        ProgressFile progressFile = createProgressFile(source, detector);
         Path deadlinePath = progressFile.locateCompanionFile();
         try (LineSink deadlines = LineSink.openFile(deadlinePath, _ -> {})) {
             try (ClusterSink<KeyWriter> sink = createWritingSink()) {
@@ -119,6 +120,7 @@ public final class Import implements AutoCloseable {
             if (deadlines.flushChanges() > 0) {
                 activateDeadlines(deadlinePath);
             }
+            String _ = detector.readVerifiedSequences();
             progressFile.deleteFile();
             Files.delete(deadlinePath);
         }
@@ -134,17 +136,18 @@ public final class Import implements AutoCloseable {
         }
     }
 
-    private ProgressFile createProgressFile(KeySource source) throws IOException {
+    private ProgressFile createProgressFile(KeySource source, RecoveryDetector detector) throws IOException {
         String identity = source.readIdentity();
         return new ProgressFile(
-                identity == null ? null : "import " + clusterId + " " + identity,
-                new ShardSequences(clusterConnection)::readSequences);
+                identity == null ? null : "import " + clusterId + " " + identity, detector::readVerifiedSequences);
     }
 
     private void copyKeys(KeySource source, KeySink sink) throws IOException {
-        ProgressFile progressFile = createProgressFile(source);
+        RecoveryDetector detector = new RecoveryDetector(clusterConnection);
+        ProgressFile progressFile = createProgressFile(source, detector);
         new TransferRun(source, sink, report, progressFile)
                 .transferKeys(mode.isRestarting() ? null : progressFile.readProgress());
+        String _ = detector.readVerifiedSequences();
         progressFile.deleteFile();
     }
 

@@ -44,6 +44,9 @@ final class ServerReader {
 
     private boolean hasFieldDeadlines;
 
+    /** Redis at {@code maxmemory} queues no command in a transaction, but still runs an empty one, which validates a {@code WATCH}. */
+    private boolean usesWatch;
+
     ServerReader(ServerConnection connection, TransferReport report) throws IOException {
         this.connection = connection;
         this.report = report;
@@ -99,7 +102,7 @@ final class ServerReader {
                 .toList();
     }
 
-    /** Reads a prefix of {@code keys}, and returns its size. */
+    /** Reads a prefix of {@code keys}, and returns its size, which is 0 if the first read must be repeated. */
     private int readBatch(List<TypedKey> keys, KeySource.Listener listener) throws IOException {
         List<byte[][]> commands = keys.stream()
                 .flatMap(key -> listReads(key, 0, KeyWriter.MAX_PART_FIELD_COUNT).stream())
@@ -114,32 +117,79 @@ final class ServerReader {
             readKey(keys.getFirst(), List.of(), listener);
             return 1;
         }
+        boolean isWatched = usesWatch;
         for (int index = 0; index < keyCount; index++) {
-            readKey(
-                    keys.get(index),
-                    parseTransaction(replies.subList(index * readCount, (index + 1) * readCount)),
-                    listener);
+            List<@Nullable Object> results =
+                    parseTransaction(replies.subList(index * readCount, (index + 1) * readCount), isWatched);
+            if (results == null) {
+                return index;
+            }
+            readKey(keys.get(index), results, listener);
         }
         return keyCount;
     }
 
     /** The transaction gives a value its own deadline. That is read last, so that it shows whether the key has expired meanwhile. */
     private List<byte[][]> listReads(TypedKey key, long cursor, int pageSize) {
-        byte[][] read = key.type().equals("string")
-                ? createCommand("GET", key.key())
-                : createCommand("HSCAN", key.key(), Long.toUnsignedString(cursor), "COUNT", pageSize);
-        return hasAbsoluteDeadlines
-                ? List.of(MULTI_COMMAND, read, createCommand("PEXPIRETIME", key.key()), EXEC_COMMAND)
-                : List.of(MULTI_COMMAND, read, createCommand("PTTL", key.key()), createCommand("TIME"), EXEC_COMMAND);
+        List<byte[][]> commands = new ArrayList<>();
+        commands.add(usesWatch ? createCommand("WATCH", key.key()) : MULTI_COMMAND);
+        commands.add(
+                key.type().equals("string")
+                        ? createCommand("GET", key.key())
+                        : createCommand("HSCAN", key.key(), Long.toUnsignedString(cursor), "COUNT", pageSize));
+        commands.add(createCommand(hasAbsoluteDeadlines ? "PEXPIRETIME" : "PTTL", key.key()));
+        if (!hasAbsoluteDeadlines) {
+            commands.add(createCommand("TIME"));
+        }
+        if (usesWatch) {
+            commands.add(MULTI_COMMAND);
+        }
+        commands.add(EXEC_COMMAND);
+        return commands;
     }
 
-    /** Returns the results in the {@code replies} to {@link #listReads}. Throws the first error of the transaction itself. */
-    private List<@Nullable Object> parseTransaction(List<@Nullable Object> replies) {
+    /**
+     * Returns the results in the {@code replies} to {@link #listReads}, or null if the reads must be repeated with the new value of
+     * {@link #usesWatch}. Throws any other error of the transaction itself.
+     */
+    private @Nullable List<@Nullable Object> parseTransaction(List<@Nullable Object> replies, boolean isWatched) {
+        if (isWatched) {
+            int multiIndex = replies.size() - 2;
+            String _ = connection.castReply(replies.getFirst(), String.class);
+            String _ = connection.castReply(replies.get(multiIndex), String.class);
+            if (replies.getLast() == null) {
+                usesWatch = false; // The key has changed, so the server may accept a transaction again.
+                return null;
+            }
+            List<?> _ = connection.castReply(replies.getLast(), List.class);
+            return replies.subList(1, multiIndex);
+        }
+        if (replies.stream().anyMatch(ServerReader::isOutOfMemoryError)) {
+            usesWatch = true;
+            return null;
+        }
         for (Object status : replies.subList(0, replies.size() - 1)) {
             String _ = connection.castReply(status, String.class);
         }
         List<?> results = connection.castReply(replies.getLast(), List.class);
         return new ArrayList<@Nullable Object>(results);
+    }
+
+    private static boolean isOutOfMemoryError(@Nullable Object reply) {
+        return reply instanceof ErrorReply error && error.message().startsWith("OOM ");
+    }
+
+    /** Returns the results of {@link #listReads}, or an empty list if a reply is too large. */
+    private List<@Nullable Object> executeReads(TypedKey key, long cursor, int pageSize) throws IOException {
+        while (true) {
+            List<byte[][]> reads = listReads(key, cursor, pageSize);
+            List<@Nullable Object> replies = connection.executePrefix(reads, reads.size());
+            List<@Nullable Object> results =
+                    replies.size() < reads.size() ? List.of() : parseTransaction(replies, usesWatch);
+            if (results != null) {
+                return results;
+            }
+        }
     }
 
     /** {@code firstReplies} are from {@link #parseTransaction}, and are empty if the value or its first page is too large for one reply. */
@@ -180,9 +230,7 @@ final class ServerReader {
                     return;
                 }
             }
-            List<byte[][]> reads = listReads(key, cursor, pageSize);
-            replies = connection.executePrefix(reads, reads.size());
-            replies = replies.size() < reads.size() ? List.of() : parseTransaction(replies);
+            replies = executeReads(key, cursor, pageSize);
         }
     }
 

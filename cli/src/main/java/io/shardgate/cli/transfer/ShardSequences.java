@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * so two equal results prove that the data has not changed in between.
  */
 final class ShardSequences {
+    /** {@code key} belongs to the shard, and {@code token} has its sequence. */
+    record ShardToken(byte[] key, SessionToken token) {}
+
     private record PoolSlot(Pool pool, int slot) {}
 
     private final ServerConnection connection;
@@ -31,7 +34,18 @@ final class ShardSequences {
     }
 
     String readSequences() throws IOException {
+        return formatSequences(readTokens());
+    }
+
+    static String formatSequences(Map<Integer, ShardToken> tokens) {
         Map<Integer, Long> sequences = new TreeMap<>();
+        tokens.forEach((shardId, shard) -> sequences.put(shardId, shard.token().getSequence(shardId)));
+        return sequences.toString();
+    }
+
+    /** Returns a token of each shard, by its ID. */
+    Map<Integer, ShardToken> readTokens() throws IOException {
+        Map<Integer, ShardToken> tokens = new TreeMap<>();
         List<PoolSlot> slots = listRootSlots();
         while (!slots.isEmpty()) {
             List<@Nullable Object> replies = connection.executeCommands(slots.stream()
@@ -44,20 +58,21 @@ final class ShardSequences {
             List<PoolSlot> nextSlots = new ArrayList<>();
             for (int index = 0; index < slots.size(); index++) {
                 Pool pool = slots.get(index).pool();
-                Object token =
+                byte[] key = keysBySlot.computeIfAbsent(slots.get(index), ShardSequences::findKey);
+                Object tokenText =
                         connection.castReply(replies.get(index), List.class).getFirst();
-                SessionToken.parseToken(connection.castReply(token, byte[].class))
-                        .visitEntries((shardId, sequence) -> {
-                            sequences.put(shardId, sequence);
-                            int nextSlot = pool.getSlots(shardId).lastSlot() + 1;
-                            if (pool.getSlots(ShardIds.getRootId(shardId)).containsSlot(nextSlot)) {
-                                nextSlots.add(new PoolSlot(pool, nextSlot));
-                            }
-                        });
+                SessionToken token = SessionToken.parseToken(connection.castReply(tokenText, byte[].class));
+                token.visitEntries((shardId, _) -> {
+                    tokens.put(shardId, new ShardToken(key, token));
+                    int nextSlot = pool.getSlots(shardId).lastSlot() + 1;
+                    if (pool.getSlots(ShardIds.getRootId(shardId)).containsSlot(nextSlot)) {
+                        nextSlots.add(new PoolSlot(pool, nextSlot));
+                    }
+                });
             }
             slots = nextSlots;
         }
-        return sequences.toString();
+        return tokens;
     }
 
     /** Returns the first slot of each root shard. */
