@@ -167,3 +167,4 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [The layers of bench, and the content of the archive](bench-layers-and-archive.md)
 - [The simulator seeds that failed at release 0.2.0](failed-seeds-of-0.2.0.md)
 - [The arrangement of the manual](manual.md)
+- [Suspected bugs that nobody has tried](untried-leads.md)
