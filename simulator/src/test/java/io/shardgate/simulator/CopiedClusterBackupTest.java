@@ -6,7 +6,9 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.BackupStatus;
 import io.shardgate.simulator.archive.SimulatedArchive;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,13 +56,66 @@ class CopiedClusterBackupTest extends BackupFixture {
     @Test
     void copyThatLacksArchivedWritesAddsNoDataToTheArchive() {
         startServers();
+        assertCopyIsRefused(archiveWriteAndSwitchToCopy());
+    }
+
+    @Test
+    void copyIsRefusedAfterTheOriginalHasSplitTheShard() {
+        startServers();
+        cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 60 * Durations.SECOND, _ -> {});
+        runForSeconds(10);
+        assertThat(cluster.getSplitShardIds()).contains(0);
+        assertCopyIsRefused(archiveWriteAndSwitchToCopy());
+    }
+
+    @Test
+    void copyIsRefusedAfterTheOriginalHasRestartedItsBackup() {
+        startServers();
+        restartBackup();
+        assertCopyIsRefused(archiveWriteAndSwitchToCopy());
+    }
+
+    @Test
+    void copyWhoseWrittenGroupStartsLateIsRefusedAfterTheOriginalHasRestartedItsBackup() {
+        startServers();
+        restartBackup();
+        List<String> names = archiveWriteAndSwitchToCopy();
+        cluster.getHosts().stream()
+                .filter(host -> !cluster.getGroupHosts(0).contains(host))
+                .forEach(Host::startProcess);
+        runForSeconds(40);
+        assertCopyIsRefused(names);
+    }
+
+    @Test
+    @ExpectedFailure("the archive after the copy has changed an option")
+    void copyThatChangesAnOptionIsRefusedAfterTheOriginalHasRestartedItsBackup() {
+        startServers();
+        restartBackup();
+        List<String> names = archiveWriteAndSwitchToCopy();
+        cluster.getHosts().forEach(Host::startProcess);
+        runForSeconds(15);
+        cluster.runCommand(
+                new AdminCommand.StartBackup(SimulatedArchive.URL, 2_000, 3_600_000, 1_000_000),
+                AdminResult.Done.class);
+        runForSeconds(5);
+        assertThat(cluster.getArchive().getObjects().keySet())
+                .as("the archive after the copy has changed an option")
+                .containsExactlyElementsOf(names);
+    }
+
+    /** Leaves every host stopped with the files of {@link #copy}, and returns the names of the archive's objects. */
+    private List<String> archiveWriteAndSwitchToCopy() {
         assertThat(runCommand("SET", KEY, "original")).isEqualTo("OK");
         runForSeconds(3);
         stopServers();
-        List<String> names = List.copyOf(cluster.getArchive().getObjects().keySet());
-
         copyFilesBack(copy);
         router.killProcess();
+        return List.copyOf(cluster.getArchive().getObjects().keySet());
+    }
+
+    /** Checks that the archive keeps exactly {@code names} until the copy restarts its backup. */
+    private void assertCopyIsRefused(List<String> names) {
         cluster.getHosts().forEach(Host::startProcess);
         runForSeconds(15);
         assertThat(runCommand("SET", KEY, "copy")).isEqualTo("OK");
@@ -69,6 +124,10 @@ class CopiedClusterBackupTest extends BackupFixture {
         assertThat(cluster.fetchStatus().problems())
                 .anyMatch(problem -> problem.contains("writes that this cluster has never had"));
 
+        restartBackup();
+    }
+
+    private void restartBackup() {
         cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
         cluster.runCommand(START, AdminResult.Done.class);
         runForSeconds(5);

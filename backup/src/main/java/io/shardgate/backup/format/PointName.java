@@ -64,6 +64,16 @@ public record PointName(long number, long timeMillis, Kind kind) {
         return names.stream().takeWhile(name -> name.getTime().isBefore(time)).toList();
     }
 
+    /**
+     * Returns the last of {@code names} that has no write from after the time of {@code name}, which is one of them. The groups
+     * cut a point that is not consistent after its time, but before the time of the next point.
+     */
+    public static Optional<PointName> findLastCutBy(List<PointName> names, PointName name) {
+        return name.isConsistent()
+                ? Optional.of(name)
+                : names.subList(0, names.indexOf(name)).reversed().stream().findFirst();
+    }
+
     public Instant getTime() {
         return Instant.ofEpochMilli(timeMillis);
     }

@@ -115,9 +115,11 @@ public final class ChangesCommand implements Callable<Integer> {
         if (names.isEmpty()) {
             throw new CliException("the archive has no restore point");
         } else if (resumed == null) {
-            int baseIndex =
-                    Math.max(0, PointName.listLeadingBefore(names, since).size() - 1);
-            return HistoryReader.startAfterPoint(archive, names, names.get(baseIndex), tag, new LinePrinter());
+            PointName baseName = PointName.listLeadingBefore(names, since).reversed().stream()
+                    .findFirst()
+                    .flatMap(name -> PointName.findLastCutBy(names, name))
+                    .orElse(names.getFirst());
+            return HistoryReader.startAfterPoint(archive, names, baseName, tag, new LinePrinter());
         }
         HistoryReader reader = HistoryReader.resumeAfterWrite(archive, names, resumed, tag, new LinePrinter());
         if (reader == null) {

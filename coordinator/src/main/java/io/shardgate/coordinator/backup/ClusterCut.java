@@ -50,12 +50,21 @@ record ClusterCut(
     boolean lacksWritesOf(RestorePoint point) {
         Map<Integer, ShardChain> chains =
                 point.shards().stream().collect(Collectors.toMap(ShardChain::shardId, chain -> chain));
-        return listShards().stream()
+        Map<Integer, ShardCut> owners = listShards().stream()
                 .filter(ShardCut::isOwner)
-                .anyMatch(shard -> ShardIds.streamPath(shard.shardId())
-                        .boxed()
-                        .flatMap(shardId -> Stream.ofNullable(chains.get(shardId)))
-                        .anyMatch(chain -> lacksEndOf(chain, shard)));
+                .collect(Collectors.toMap(ShardCut::shardId, shard -> shard));
+        // Either side may have split a shard that the other has not.
+        return owners.values().stream()
+                        .anyMatch(shard ->
+                                streamPathValues(chains, shard.shardId()).anyMatch(chain -> lacksEndOf(chain, shard)))
+                || chains.values().stream()
+                        .anyMatch(chain ->
+                                streamPathValues(owners, chain.shardId()).anyMatch(shard -> lacksEndOf(chain, shard)));
+    }
+
+    /** Returns the values of {@code shardId} and of its ancestors. */
+    private static <T> Stream<T> streamPathValues(Map<Integer, T> valuesByShardId, int shardId) {
+        return ShardIds.streamPath(shardId).boxed().flatMap(pathId -> Stream.ofNullable(valuesByShardId.get(pathId)));
     }
 
     private static boolean lacksEndOf(ShardChain chain, ShardCut shard) {

@@ -79,11 +79,27 @@ final class PointCatalog {
 
     /** Returns why this cluster must not continue the last point, or an empty string. */
     String findForeignWrites(ClusterCut cut) {
-        return findContinuedPoint().filter(cut::lacksWritesOf).isEmpty()
+        Optional<RestorePoint> newerPoint = findPointOfNewerBackup();
+        if (newerPoint.isPresent() && !cut.isComplete()) {
+            // A new point would not keep the chains of newerPoint, so the absent shards would never be compared.
+            return "point=" + context.lastPointName
+                    + " is of a newer backup, and some group or shard has no serving primary";
+        }
+        return findContinuedPoint()
+                        .or(() -> newerPoint)
+                        .filter(cut::lacksWritesOf)
+                        .isEmpty()
                 ? ""
                 : "point=" + context.lastPointName + " has writes that this cluster has never had, so a copy of its"
                         + " directories has run, or they were copied back. In a copy, run 'backup stop'. In the"
                         + " original, stop any copy, and run 'backup stop' and 'backup start'";
+    }
+
+    /** Returns the last point if it has another backupId and a settings version above this cluster's. */
+    private Optional<RestorePoint> findPointOfNewerBackup() {
+        return Optional.ofNullable(lastPoint)
+                .filter(point -> point.backupId() != context.settings.backupId()
+                        && getRetentionRule().settingsVersion() > context.settings.version());
     }
 
     void writePoint(

@@ -41,7 +41,9 @@ public final class TagHistory implements HistoryReader.Listener {
         this.time = time;
         this.laterWriteListener = laterWriteListener;
         List<PointName> names = archive.listPoints();
-        PointName baseName = PointName.findLastAt(names, time).orElseThrow(() -> new IOException(formatAbsence(time)));
+        PointName baseName = PointName.findLastAt(names, time)
+                .flatMap(name -> PointName.findLastCutBy(names, name))
+                .orElseThrow(() -> new IOException(formatAbsence(time)));
         ShardChain baseChain = archive.readPoint(baseName)
                 .findChainOfKey(archive.clusterId(), tag.createKey())
                 .filter(chain -> chain.checkpoint() != null)

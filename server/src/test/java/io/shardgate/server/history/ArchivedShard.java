@@ -98,9 +98,17 @@ final class ArchivedShard implements RecordReader {
         return writePoint(pointNumber + 1, timeMillis);
     }
 
+    PointName writeInconsistentPoint(long timeMillis) throws IOException {
+        return writePoint(pointNumber + 1, timeMillis, PointName.Kind.INCONSISTENT);
+    }
+
     PointName writePoint(long number, long timeMillis) throws IOException {
+        return writePoint(number, timeMillis, PointName.Kind.CONSISTENT);
+    }
+
+    private PointName writePoint(long number, long timeMillis, PointName.Kind kind) throws IOException {
         pointNumber = number;
-        PointName name = new PointName(number, timeMillis, PointName.Kind.CONSISTENT);
+        PointName name = new PointName(number, timeMillis, kind);
         ShardChain chain = new ShardChain(0, firstSequence, sequence, List.of(), new ArchivedCheckpoint(1, 0, 0), 0);
         archive.writePoint(
                 name, new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(chain), List.of(), 0));

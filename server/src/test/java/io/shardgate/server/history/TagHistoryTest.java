@@ -4,9 +4,11 @@ import static io.shardgate.storage.log.ShardWrite.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.protocol.Slots;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -57,6 +59,31 @@ class TagHistoryTest {
         assertThatThrownBy(() -> readValues(25_000))
                 .hasMessageContaining("use 1970-01-01T00:00:20Z to undo it, or 1970-01-01T00:00:30Z to keep it");
         assertThat(readValues(30_000)).containsExactly("sword");
+    }
+
+    @Test
+    void writeInAnInconsistentPointIsDecidedByItsOwnTime() throws IOException {
+        shard.runWrite(20_005, "SET {ann} sword");
+        shard.runWrite(20_030, "SET {ann} axe");
+        shard.writeInconsistentPoint(20_000);
+        shard.writePoint(30_000);
+
+        assertThat(readValues(20_000)).containsExactly("gold");
+        assertThat(readValues(20_010)).containsExactly("sword");
+        assertThat(laterWrites).hasSize(1);
+        assertThat(readValues(25_000)).containsExactly("axe");
+    }
+
+    @Test
+    @ExpectedFailure("a write that may follow the time")
+    void writeWithoutATimeInAnInconsistentPointIsUndecidedJustAfterThatPoint() throws IOException {
+        shard.runWrite(NO_TIME, "SET {ann} sword");
+        shard.writeInconsistentPoint(20_000);
+        shard.writePoint(30_000);
+
+        assertThat(catchThrowable(() -> readValues(20_010)))
+                .as("a write that may follow the time")
+                .isInstanceOf(IOException.class);
     }
 
     @Test
