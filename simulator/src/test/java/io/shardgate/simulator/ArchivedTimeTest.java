@@ -75,6 +75,29 @@ class ArchivedTimeTest {
                 .isBetween(startMillis, getTrueTimeMillis(scenario));
     }
 
+    @ParameterizedTest
+    @CsvSource({"120000,120000,false", "-120000,-120000,false", "0,120000,true", "120000,120000,true"})
+    void pointHasTheTimeOfItsCutBesideAWrongFollower(
+            long coordinatorOffsetMillis, long followerOffsetMillis, boolean isOtherFollowerDown) throws IOException {
+        Scenario scenario = new Scenario(1, 1);
+        ArchiveFixture backup = new ArchiveFixture(scenario);
+        Host otherFollower = scenario.getSyncFollower(0);
+        restartWithClockOffset(scenario, scenario.getAsyncFollower(0), followerOffsetMillis);
+        scenario.cluster
+                .getCoordinators()
+                .forEach(host -> restartWithClockOffset(scenario, host, coordinatorOffsetMillis));
+        if (isOtherFollowerDown) {
+            otherFollower.killProcess();
+            scenario.runForMillis(5_000);
+        }
+
+        long startMillis = getTrueTimeMillis(scenario);
+        backup.waitForRestorePoint();
+
+        assertThat(backup.archive.listPoints().getLast().timeMillis())
+                .isBetween(startMillis, getTrueTimeMillis(scenario));
+    }
+
     @Test
     void writeHasNoTimeBeforeTheUpgrade() throws IOException {
         Scenario scenario = new Scenario(

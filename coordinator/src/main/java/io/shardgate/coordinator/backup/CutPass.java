@@ -34,8 +34,11 @@ final class CutPass {
     private final long requestId;
     private boolean isSwitching;
 
-    /** The latest start of this pass by the clocks of any group, or 0. */
+    /** The highest lower bound of this pass's start by the clocks of any group, or 0. */
     private long groupTimeMillis;
+
+    /** The lowest upper bound of any group, so that a group without a majority of clocks overrules no other. */
+    private long maxTimeMillis = Long.MAX_VALUE;
 
     private CutPass(BackupContext context, long maxHoldNanos, boolean needsFollowers, Consumer<CutPass> endListener) {
         this.context = context;
@@ -71,7 +74,7 @@ final class CutPass {
 
     /** Returns the Unix time of this pass's start. The members' clocks outvote a wrong one of the coordinator. */
     long getTimeMillis() {
-        return groupTimeMillis == 0 ? wallClockMillis : groupTimeMillis;
+        return Math.max(groupTimeMillis, Math.min(wallClockMillis, maxTimeMillis));
     }
 
     boolean hasAllReplies() {
@@ -104,8 +107,8 @@ final class CutPass {
         }
         if (reply.minTimeMillis() != 0) {
             long minStartMillis = reply.minTimeMillis() - (context.getMillis() - startMillis);
-            groupTimeMillis = Math.max(
-                    groupTimeMillis, Math.max(minStartMillis, Math.min(wallClockMillis, reply.maxTimeMillis())));
+            groupTimeMillis = Math.max(groupTimeMillis, minStartMillis);
+            maxTimeMillis = Math.min(maxTimeMillis, reply.maxTimeMillis());
         }
         isSwitching |= reply.isSwitching();
         boolean lacksOnlyStoppedGroups = servingGroupCount < terms.size() && cuts.size() == servingGroupCount;

@@ -30,8 +30,8 @@ public sealed interface BackupMessage extends Message {
      *
      * @param cut present on a serving primary
      * @param isSwitching a shard of the group is changing its owner, so the primary holds no commit
-     * @param minTimeMillis the median of the members' clocks, or 0 unless a primary has two clocks
-     * @param maxTimeMillis the latest of those clocks, or 0
+     * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has two clocks
+     * @param maxTimeMillis an upper bound of it, or 0
      */
     @Tag(value = 483, level = 4)
     record CutReply(

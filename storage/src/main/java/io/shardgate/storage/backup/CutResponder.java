@@ -75,7 +75,7 @@ final class CutResponder {
                 long ageMillis = primary.getGroupClock().getTimeAgeMillis();
                 // Without a majority of the members' clocks, the coordinator's clock decides between the two.
                 minTimeMillis = Math.max(time.timeMillis(), time.writeTimeMillis()) + ageMillis;
-                maxTimeMillis = Math.max(time.latestMillis(), time.writeTimeMillis()) + ageMillis;
+                maxTimeMillis = time.deadlineBaseMillis() + ageMillis;
             }
         }
         return new CutReply(
