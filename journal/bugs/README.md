@@ -12,6 +12,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
+- [A repeated `DEL` with reordered keys ran again after `ERASETAG`](reordered-delete-after-erasure.md)
 - [A repeated `DEL` with reordered keys ran again](reordered-delete-runs-twice.md)
 - [A request ID with several `permanent:` prefixes](repeated-permanent-prefix.md)
 - [A write with a request ID behind a stalled read](request-id-write-behind-stalled-read.md)
@@ -43,6 +44,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A half-closed client's old write replaced a newer value](half-closed-client-overwrote-newer-value.md)
 - [A held write started after its deadline](held-write-deadline.md)
 - [A slot's hold ends between a retried save and its unlock](hold-ends-inside-a-retry.md)
+- [An inconsistent point had writes from after its time](inconsistent-point-has-later-writes.md)
 - [A dozen large `WATCH` commands ended a router](large-watches-ended-router.md)
 - [Late writes that no stall check saw](late-write-after-short-stall.md)
 - [Many pipelines of large values get errors](many-pipelines-of-large-values.md)
@@ -82,6 +84,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 ## Commands and trades
 
 - [A request for two keys starved while trades locked each in turn](alternating-locks-starve-request.md)
+- [Complete trades that ran during the upgrade were listed as half done](complete-trade-listed-after-upgrade.md)
 - [A delayed first step reopened a finished trade](delayed-escrow.md)
 - [Through `CALL`, a trade with a near and a distant participant never committed](distant-trade-never-commits.md)
 - [A trade that had taken effect was answered with `REQIDEXPIRED`](erased-reply-of-committed-trade.md)
@@ -91,6 +94,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [One host's wrong clock ended keys early, or extended them](host-clock-shifts-deadlines.md)
 - [Writes of another field made a large write fail](large-write-overtaken-on-another-field.md)
 - [A read-only transaction returned half of many trades](late-vote-splits-view.md)
+- [One fast clock misdated writes and extended locks, and a network delay shortened them](later-of-two-clocks-misdates-writes.md)
 - [A long write beside other players' writes](long-write-beside-other-writes.md)
 - [New commands before `cluster upgrade` gave wrong answers to their retries](new-commands-before-upgrade.md)
 - [Trades that waited for a down home saturated a healthy group](overdue-intents-saturate-group.md)
@@ -105,6 +109,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [After the retry of a trade, a session saw half of another](retried-trade-hides-a-later-trade.md)
 - [The token of a retried trade missed a participant's lost part (partly open)](retried-trade-omits-participant.md)
 - [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
+- [The list of half-done trades includes lost parts that only read](trade-check-lists-read-only-part.md)
+- [The list of half-done trades omits a side that was lost with the home](trade-check-omits-third-side.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)
 - [An acknowledged trade was never applied, and its keys stayed locked](trade-never-resolved.md)
 - [A watch ignored a restart skip](watch-across-restart-skip.md)
@@ -281,7 +287,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A shorter retention could not free a full archive](full-archive-cannot-expire.md)
 - [An import ignored what followed a gzip member](gzip-trailing-data.md)
 - [After an archive had hung, a backup to another URL stalled too](hung-archive-blocks-next-backup.md)
+- [An import across a forced recovery reported keys that the cluster had lost](import-across-a-forced-recovery.md)
 - [An import of large values hung if a router paused](import-blocks-in-write.md)
+- [An import failed on a Redis at `maxmemory`](import-from-a-source-at-maxmemory.md)
 - [After a refused SELECT, an import copied database 0](import-ignores-refused-select.md)
 - [An import read another server than the one that it had checked](import-of-unverified-source.md)
 - [An import resumed although its replica had resynchronized](import-resumes-after-resynchronization.md)
