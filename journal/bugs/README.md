@@ -38,6 +38,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A deletion ran behind a read that got `CLUSTERDOWN`](deletion-behind-failed-read.md)
 - [A child kept its sibling's decisions](discarded-trim.md)
 - [Without a coordinator, a command for a down group waited without a limit](down-group-without-coordinator.md)
+- [`node replace` said that an empty coordinator's directory was not empty](empty-coordinator-called-not-empty.md)
 - [New processes answered with errors without any fault](errors-in-new-processes.md)
 - [A paused client was closed, and its resend overwrote a newer value](evicted-client-repeated-write.md)
 - [One failed group filled a multiplexed connection](failed-group-fills-a-connection.md)

@@ -47,8 +47,10 @@ final class MemberReplacer {
         } else if (waiting.size() > 1) {
             return new AdminResult.Failed(waiting.size() + " empty coordinators have nodeId=" + newNodeId);
         } else if (waiting.isEmpty()) {
+            // The first report of an empty coordinator may have arrived since the list above.
             boolean hasOwnData = supervisor.listReports().stream()
                     .anyMatch(report -> report.nodeId().equals(newNodeId)
+                            && !report.isWaitingToJoin()
                             && !report.address().equals(oldAddress));
             return hasOwnData
                     ? new AdminResult.Failed("the data directory of nodeId=" + newNodeId + " is not empty")
