@@ -236,7 +236,8 @@ class InProcessClusterTest {
                             List.of(new LogEntry(group.term(), new ShardWrite(0, 1_000, List.of()).encodePayload())));
         }
 
-        STORAGE_IDS.forEach(this::startStorage);
+        // The primary starts first, because the two followers alone could begin a term without the entry.
+        Stream.of(group.primary(), group.syncFollower(), group.asyncFollower()).forEach(this::startStorage);
 
         assertThat(storageProcesses.get(group.primary()).getFailure())
                 .succeedsWithin(TIMEOUT, InstanceOfAssertFactories.THROWABLE)
