@@ -96,6 +96,10 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Writes of another field made a large write fail](large-write-overtaken-on-another-field.md)
 - [A read-only transaction returned half of many trades](late-vote-splits-view.md)
 - [One fast clock misdated writes and extended locks, and a network delay shortened them](later-of-two-clocks-misdates-writes.md)
+- [After a failover, one fast clock extended every lock](late-deadlines-after-failover.md)
+- [A primary that was slightly behind set early deadlines](early-deadline-of-a-slow-primary.md)
+- [Without a majority of clocks, the coordinator misdated restore points](points-without-a-clock-majority.md)
+- [A follower with a slow clock returned expired keys](slow-follower-returns-expired-key.md)
 - [A long write beside other players' writes](long-write-beside-other-writes.md)
 - [New commands before `cluster upgrade` gave wrong answers to their retries](new-commands-before-upgrade.md)
 - [Trades that waited for a down home saturated a healthy group](overdue-intents-saturate-group.md)

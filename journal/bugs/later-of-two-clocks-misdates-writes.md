@@ -15,7 +15,6 @@ Rejected before it was built: the coordinator as the third vote on deadlines. It
 
 **Cost.** The probe is a negative probe ID in one append per second, which the next acknowledgement echoes. 0.3.0 echoes it at once. While the primary's own clock is wrong, deadlines are late and write times early, by up to a round trip.
 
-**Still open.** A primary that has not seen the wrong clock beside both others, as after a failover, starts deadlines late by the offset of a clock that is ahead. That is better than 0.3.0's rule, which lost keys.
-If no group has a majority, and the coordinator shares the wrong host, points are misdated too.
+**Left open, and fixed later:** [late deadlines after a failover](late-deadlines-after-failover.md), [early ones](early-deadline-of-a-slow-primary.md), and [the times of points](points-without-a-clock-majority.md).
 
-**Test.** `ClockMajorityTest`, with an expected failure for the open deadline, and `ArchivedTimeTest.pointHasTheTimeOfItsCutBesideAWrongFollower`.
+**Test.** `ClockMajorityTest` and `ArchivedTimeTest.pointHasTheTimeOfItsCutBesideAWrongFollower`.

@@ -186,6 +186,13 @@ public final class CommandEngine {
     }
 
     private WriteResult executeInKeyspace(Keyspace keyspace, WriteRequest request, TimeBounds time) {
+        WriteResult result = executeRequest(keyspace, request, time);
+        // A resolution executes its steps in another keyspace, with the time of its intent.
+        request.lacksStartTime = keyspace.hasReadStartTime() && !time.hasStartTime();
+        return result;
+    }
+
+    private WriteResult executeRequest(Keyspace keyspace, WriteRequest request, TimeBounds time) {
         RowBuffer rows = keyspace.getRows();
         keyspace.setLoggedValues(request.chunkedValues);
         byte[] reply;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteRequest {
     final byte[] requestId;
     List<ChunkedValue> chunkedValues = List.of();
+    boolean lacksStartTime;
 
     private final byte[][] arguments;
     private @Nullable DataCommand command;
@@ -33,6 +34,11 @@ public final class WriteRequest {
     /** Returns the values that {@link CommandEngine#speculateWrite} selected to be logged ahead of the write. */
     public List<ChunkedValue> getChunkedValues() {
         return chunkedValues;
+    }
+
+    /** Returns whether the last execution's result is invalid, because it has used a relative time that the members' clocks do not decide. */
+    public boolean lacksStartTime() {
+        return lacksStartTime;
     }
 
     /** Returns a value whose further chunks must be logged before the write executes, if there is one. */

@@ -63,7 +63,7 @@ class CommandLevelsTest {
         WriteResult result = shard.engine.executeWrite(
                 shard,
                 new WriteRequest(id, InMemoryShard.encodeArguments(line.split(" "))),
-                new TimeBounds(timeMillis, timeMillis, timeMillis, true, 0, 0));
+                new TimeBounds(timeMillis, timeMillis, timeMillis, true, 0, 0, true));
         shard.applyEntry(result.changes());
         return InMemoryShard.formatReply(result.reply());
     }

@@ -3,12 +3,15 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ChainReader;
+import io.shardgate.backup.format.PointName;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,13 +37,7 @@ class ClockMajorityTest {
         stoppedFollower.killProcess();
         scenario.runForMillis(5_000);
 
-        assertLockStartsDuringItsWrite();
-        long startMillis = getTrueTimeMillis();
-        scenario.submitDeposit();
-        long endMillis = getTrueTimeMillis();
-
-        assertThat(readLastWriteTime(stoppedFollower))
-                .isBetween(startMillis - ROUNDING_MILLIS, endMillis + ROUNDING_MILLIS);
+        assertLockAndWriteHaveTheTrueTime(stoppedFollower);
     }
 
     @ParameterizedTest
@@ -48,41 +45,137 @@ class ClockMajorityTest {
     void delayedReadingsDoNotShortenADeadline(long primaryOffsetMillis) {
         scenario.getPrimary(0).setClockOffsetMillis(primaryOffsetMillis);
         scenario.runForMillis(primaryOffsetMillis == 0 ? 0 : 620_000);
-        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
-        scenario.network.delayLinks(
-                (sender, receiver) -> members.contains(sender) && members.contains(receiver),
-                100 * Durations.MILLISECOND);
+        delayReplication(100);
         scenario.runForMillis(10_000);
 
         assertLockStartsDuringItsWrite();
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {OFFSET_MILLIS, -OFFSET_MILLIS})
-    void newPrimaryWithTwoDisagreeingClocksLogsNoTimeAndNoEarlyDeadline(long offsetMillis) throws IOException {
-        StorageHost formerPrimary = failOverBesideWrongClock(offsetMillis);
-        long startMillis = getTrueTimeMillis();
-
-        assertThat(acquireLock()).isGreaterThanOrEqualTo(startMillis - ROUNDING_MILLIS);
-        scenario.submitDeposit();
-        assertThat(readLastWriteTime(formerPrimary)).isEqualTo(ShardWrite.NO_TIME);
-    }
-
-    @Test
-    @ExpectedFailure("the start of the lock's lifetime")
-    void newPrimaryOutvotesAClockThatIsAheadWithoutTheThirdMember() {
-        failOverBesideWrongClock(OFFSET_MILLIS);
+    @CsvSource({"-50,false", "-50,true", "-110,false", "-190,true"})
+    void primaryThatIsSlightlyBehindSetsNoEarlyDeadline(long offsetMillis, boolean isFollowerDown) {
+        if (isFollowerDown) {
+            scenario.getAsyncFollower(0).killProcess();
+        }
+        delayReplication(100);
+        scenario.getPrimary(0).setClockOffsetMillis(offsetMillis);
+        scenario.runForMillis(120_000);
 
         assertLockStartsDuringItsWrite();
     }
 
-    private StorageHost failOverBesideWrongClock(long offsetMillis) {
-        restartWithOffset(scenario.getAsyncFollower(0), offsetMillis);
+    @Test
+    void delayedProbeDoesNotExtendADeadline() {
+        scenario.runForMillis(3_000);
+        Fault delay = delayReplication(300);
+        scenario.runForMillis(3_000);
+        long startMillis = getTrueTimeMillis();
+
+        assertThat(acquireLock()).isBetween(startMillis - ROUNDING_MILLIS, startMillis + 20);
+        delay.endFault();
+    }
+
+    @Test
+    void remainingTimeNeverGrowsWhenTheDelayEnds() {
+        Fault delay = delayReplication(300);
+        StorageHost primary = scenario.getPrimary(0);
+        primary.killProcess();
+        scenario.awaitFailover(primary);
+        scenario.runForMillis(3_000);
+        acquireLock();
+        delay.endFault();
+
+        List<Long> remainingTimes = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            remainingTimes.add(
+                    Long.parseLong(scenario.runCommand("PTTL", "lock").getText()));
+            scenario.runForMillis(20);
+        }
+
+        assertThat(remainingTimes).isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7200000,false", "-7200000,false", "7200000,true", "-7200000,true"})
+    void wrongClockStaysOutvotedAfterAFailover(long offsetMillis, boolean isSuccessorWrong) throws IOException {
+        StorageHost wrongHost = isSuccessorWrong ? scenario.getSyncFollower(0) : scenario.getAsyncFollower(0);
+        wrongHost.setClockOffsetMillis(offsetMillis);
+        scenario.runForMillis(620_000);
         StorageHost primary = scenario.getPrimary(0);
         primary.killProcess();
         scenario.awaitFailover(primary);
         scenario.runForMillis(5_000);
-        return primary;
+
+        assertThat(scenario.getPrimary(0).equals(wrongHost)).isEqualTo(isSuccessorWrong);
+        assertLockAndWriteHaveTheTrueTime(primary);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {OFFSET_MILLIS, -OFFSET_MILLIS})
+    void groupWithoutAMajorityOfClocksUsesNoRelativeTime(long offsetMillis) throws IOException {
+        long lockStartMillis = acquireLock();
+        StorageHost stoppedFollower = removeMajority(offsetMillis);
+
+        assertThat(scenario.runCall("lease", "SET", "lease", "owner", "PX", "60000")
+                        .toString())
+                .contains("was not executed", "clocks");
+        assertThat(scenario.runCall("", "PTTL", "lock").toString()).contains("was not executed", "clocks");
+        assertThat(scenario.runCommand("PEXPIRETIME", "lock").getText())
+                .isEqualTo(Long.toString(lockStartMillis + LIFETIME_MILLIS));
+        assertThat(scenario.runCommand("SET", "absolute", "owner", "PXAT", "9999999999999")
+                        .getText())
+                .isEqualTo("OK");
+        scenario.submitDeposit();
+        assertThat(readLastWriteTime(stoppedFollower)).isEqualTo(ShardWrite.NO_TIME);
+        assertThat(scenario.runCommand("EXISTS", "lease").getText()).isEqualTo("0");
+        assertLockStartsDuringItsWrite();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {OFFSET_MILLIS, -OFFSET_MILLIS})
+    void pointWithoutAMajorityOfClocksIsNeitherConsistentNorDatedEarly(long offsetMillis) throws IOException {
+        backup.waitForRestorePoint();
+        scenario.cluster.getCoordinators().forEach(host -> restartWithOffset(host, offsetMillis));
+        removeMajority(offsetMillis);
+        int pointCount = backup.archive.listPoints().size();
+        long startMillis = getTrueTimeMillis();
+
+        scenario.runForMillis(30_000);
+
+        List<PointName> names = backup.archive.listPoints();
+        assertThat(names.subList(pointCount + 1, names.size()))
+                .isNotEmpty()
+                .allMatch(name -> name.kind() == PointName.Kind.INCONSISTENT && name.timeMillis() >= startMillis);
+    }
+
+    /** Stops a follower, which it returns, before the clock of the other one becomes wrong. */
+    private StorageHost removeMajority(long offsetMillis) {
+        StorageHost stoppedFollower = scenario.getAsyncFollower(0);
+        StorageHost wrongFollower = scenario.getSyncFollower(0);
+        stoppedFollower.killProcess();
+        scenario.runForMillis(5_000);
+        wrongFollower.killProcess();
+        wrongFollower.setClockOffsetMillis(offsetMillis);
+        wrongFollower.startProcess();
+        scenario.runForMillis(5_000);
+        return stoppedFollower;
+    }
+
+    private Fault delayReplication(long delayMillis) {
+        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+        return scenario.network.delayLinks(
+                (sender, receiver) -> members.contains(sender) && members.contains(receiver),
+                delayMillis * Durations.MILLISECOND);
+    }
+
+    private void assertLockAndWriteHaveTheTrueTime(StorageHost stoppedMember) throws IOException {
+        assertLockStartsDuringItsWrite();
+        long startMillis = getTrueTimeMillis();
+        scenario.submitDeposit();
+        long endMillis = getTrueTimeMillis();
+
+        assertThat(readLastWriteTime(stoppedMember))
+                .isBetween(startMillis - ROUNDING_MILLIS, endMillis + ROUNDING_MILLIS);
     }
 
     private void assertLockStartsDuringItsWrite() {

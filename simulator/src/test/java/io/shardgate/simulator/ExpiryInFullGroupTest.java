@@ -33,7 +33,6 @@ class ExpiryInFullGroupTest {
     }
 
     @Test
-    @ExpectedFailure("the values of expired keys from the follower")
     void followerWithASlowClockReturnsNoExpiredKey() {
         StorageHost follower = scenario.getAsyncFollower(0);
         follower.killProcess();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.clock.GroupClock;
+import io.shardgate.core.clock.OutvotedClocks;
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.clock.RemoteClock;
 import io.shardgate.core.disk.Disk;
@@ -36,7 +37,13 @@ public final class StorageNode implements StateMachine {
             ProcessClock clock) {
         this.objectStores = objectStores;
         this.context = new NodeContext(
-                environment, disk, settings, clock, new RemoteClock(), new SpaceGuard(environment, disk));
+                environment,
+                disk,
+                settings,
+                clock,
+                new RemoteClock(),
+                new OutvotedClocks(),
+                new SpaceGuard(environment, disk));
         clock.registerMetrics();
         GroupClock.loadClasses();
     }

@@ -63,7 +63,8 @@ final class MessageCodecBenchmark {
                         1,
                         true,
                         false,
-                        0),
+                        0,
+                        List.of()),
                 MessageSamples.createSamples(Ack.class).getFirst(),
                 new ReadIndexRequest(7, 3, 100_000),
                 new ReadIndexReply(7, 3, 100_000, sequence));

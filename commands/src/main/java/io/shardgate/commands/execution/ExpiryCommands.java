@@ -54,7 +54,7 @@ final class ExpiryCommands {
         if (time == null) {
             return KeyHead.NO_DEADLINE;
         }
-        return time.computeDeadline(keyspace.getContext().deadlineBaseMillis());
+        return time.isRelative() ? time.computeDeadline(keyspace.readStartTime()) : time.millis();
     }
 
     private static long readDeadline(CommandType type, Keyspace keyspace, KeyEntry entry) {

@@ -7,6 +7,7 @@ package io.shardgate.commands.idempotency;
  * @param isCertain whether no short error of the clocks can have affected {@code timeMillis}
  * @param expiryMillis the time with which the deadlines of keys are compared, or 0 if no key may expire
  * @param deadlineBaseMillis the start of a relative deadline, or 0 below the format level of expiry
+ * @param hasStartTime false if the members' clocks disagree, so that a result which has used {@code deadlineBaseMillis} is invalid
  */
 public record TimeBounds(
         long timeMillis,
@@ -14,13 +15,14 @@ public record TimeBounds(
         long latestMillis,
         boolean isCertain,
         long expiryMillis,
-        long deadlineBaseMillis) {
+        long deadlineBaseMillis,
+        boolean hasStartTime) {
     /** Returns whether keys may have deadlines that the primary cannot judge. */
     public boolean lacksGroupTime() {
         return deadlineBaseMillis != 0 && expiryMillis == 0;
     }
 
     public static TimeBounds createExact(long timeMillis) {
-        return new TimeBounds(timeMillis, timeMillis, timeMillis, true, timeMillis, timeMillis);
+        return new TimeBounds(timeMillis, timeMillis, timeMillis, true, timeMillis, timeMillis, true);
     }
 }

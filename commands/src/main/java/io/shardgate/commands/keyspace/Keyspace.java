@@ -41,6 +41,7 @@ public final class Keyspace {
     private long observedSequence;
     private int objectCount;
     private boolean hasExposedWriteSequence;
+    private boolean hasReadStartTime;
     private boolean keepsVersions;
     private long maxBlockingSequence = Long.MAX_VALUE;
     private @Nullable IgnoredLocks ignoredLocks;
@@ -189,7 +190,17 @@ public final class Keyspace {
         if (observedDeadlines != null) {
             observedDeadlines.recordTimeUse();
         }
-        return Math.max(0, entry.getDeadlineMillis() - context.deadlineBaseMillis());
+        return Math.max(0, entry.getDeadlineMillis() - readStartTime());
+    }
+
+    /** Returns the Unix time at which a relative time starts. */
+    public long readStartTime() {
+        hasReadStartTime = true;
+        return context.deadlineBaseMillis();
+    }
+
+    public boolean hasReadStartTime() {
+        return hasReadStartTime;
     }
 
     /** Undoes the changes after {@code savepoint}, except the deletions of expired keys, whose absence the reply may reveal. */

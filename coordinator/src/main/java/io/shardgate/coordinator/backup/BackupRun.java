@@ -137,6 +137,8 @@ final class BackupRun {
         String describeCutProblem() {
             if (cut.isConsistent()) {
                 return "";
+            } else if (cut.isComplete() && cut.isTimeDisputed()) {
+                return "no group has two members whose clocks agree, so the time of a restore point is unknown";
             }
             return cut.isComplete()
                     ? "the primaries do not all answer within the limit of a hold"

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /**
  * The committed state of the groups that have answered, by group ID.
  *
+ * @param isTimeDisputed no group has a majority of agreeing clocks, so {@code timeMillis} is only an upper bound
  * @param isComplete every group has answered, and every shard has an owner
  * @param isConsistent it is complete, and all groups had this state at {@code timeMillis}
  */
@@ -26,6 +27,7 @@ record ClusterCut(
         List<PoolDefinition> pools,
         Set<Integer> shardIds,
         long timeMillis,
+        boolean isTimeDisputed,
         boolean isComplete,
         boolean isConsistent) {
     /** Returns the newest state of each shard. The target of a move may have committed writes that its source has not. */

@@ -31,7 +31,7 @@ final class CutCollector {
     void startAttempt() {
         attemptCount++;
         CutPass.startPass(context, 0, false, probe -> {
-            if (probe.hasAllReplies() && !probe.isSwitching()) {
+            if (probe.hasAllReplies() && !probe.isSwitching() && !probe.isTimeDisputed()) {
                 CutPass.startPass(
                         context,
                         computeHoldNanos(probe),
@@ -53,7 +53,10 @@ final class CutCollector {
     }
 
     private void comparePasses(CutPass held, CutPass released) {
-        if (held.cuts.equals(released.cuts) && released.hasAllReplies() && released.isComplete()) {
+        if (held.cuts.equals(released.cuts)
+                && released.hasAllReplies()
+                && released.isComplete()
+                && !released.isTimeDisputed()) {
             finishCut(released, true);
         } else {
             context.coordinator.metrics.voidedHolds.accept(1);
@@ -77,6 +80,7 @@ final class CutCollector {
                 context.state.getPoolCatalog().pools(),
                 context.listShardIds(),
                 pass.getTimeMillis(),
+                pass.isTimeDisputed(),
                 pass.isComplete(),
                 isConsistent);
         context.coordinator.writer.runWhenDurable(() -> context.scheduleTask(0, () -> callback.accept(cut)));

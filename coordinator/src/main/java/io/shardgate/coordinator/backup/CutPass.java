@@ -37,8 +37,11 @@ final class CutPass {
     /** The highest lower bound of this pass's start by the clocks of any group, or 0. */
     private long groupTimeMillis;
 
-    /** The lowest upper bound of any group, so that a group without a majority of clocks overrules no other. */
+    /** The lowest upper bound of any group. */
     private long maxTimeMillis = Long.MAX_VALUE;
+
+    /** The latest clock of the groups without a majority of clocks, or 0. */
+    private long disputedTimeMillis;
 
     private CutPass(BackupContext context, long maxHoldNanos, boolean needsFollowers, Consumer<CutPass> endListener) {
         this.context = context;
@@ -72,9 +75,19 @@ final class CutPass {
         return isSwitching;
     }
 
-    /** Returns the Unix time of this pass's start. The members' clocks outvote a wrong one of the coordinator. */
+    /**
+     * Returns the Unix time of this pass's start. The members' clocks outvote a wrong one of the coordinator. A disputed time is the
+     * latest clock, so that no restore to an earlier time gets this pass's writes.
+     */
     long getTimeMillis() {
-        return Math.max(groupTimeMillis, Math.min(wallClockMillis, maxTimeMillis));
+        return isTimeDisputed()
+                ? Math.max(wallClockMillis, disputedTimeMillis)
+                : Math.max(groupTimeMillis, Math.min(wallClockMillis, maxTimeMillis));
+    }
+
+    /** The coordinator's clock settles no dispute, because it may be that of a member's host. */
+    boolean isTimeDisputed() {
+        return groupTimeMillis == 0 && disputedTimeMillis != 0;
     }
 
     boolean hasAllReplies() {
@@ -110,6 +123,7 @@ final class CutPass {
             groupTimeMillis = Math.max(groupTimeMillis, minStartMillis);
             maxTimeMillis = Math.min(maxTimeMillis, reply.maxTimeMillis());
         }
+        disputedTimeMillis = Math.max(disputedTimeMillis, reply.disputedTimeMillis());
         isSwitching |= reply.isSwitching();
         boolean lacksOnlyStoppedGroups = servingGroupCount < terms.size() && cuts.size() == servingGroupCount;
         if (hasAllReplies() || lacksOnlyStoppedGroups || (isSwitching && maxHoldNanos != 0)) {

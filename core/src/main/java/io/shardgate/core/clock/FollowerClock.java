@@ -20,6 +20,9 @@ final class FollowerClock {
     /** A longer gap between two readings may be a pause, which confirms nothing. */
     private static final long MAX_COUNTED_GAP_NANOS = CONFIRMATION_NANOS / 5;
 
+    /** Two monotonic clocks drift apart by at most one millisecond in this time, which is the limit of NTP's rate. */
+    private static final long NANOS_PER_DRIFT_MILLI = MILLISECONDS.toNanos(2_000);
+
     private record Arrival(ClockReading reading, long arrivalNanos) {
         long getOffsetMillis() {
             return reading.timeMillis() - NANOSECONDS.toMillis(arrivalNanos);
@@ -35,6 +38,7 @@ final class FollowerClock {
     /** An upper bound of the follower's clock minus monotonic time. */
     private long maxOffsetMillis = Long.MIN_VALUE;
 
+    private long lastProbeNanos;
     private long behindNanos;
     private long lastArrivalNanos;
 
@@ -54,9 +58,17 @@ final class FollowerClock {
         }
     }
 
-    /** The follower took {@code reading} after {@code probeNanos}, however long either message was delayed. */
-    void recordProbeReply(ClockReading reading, long probeNanos) {
-        maxOffsetMillis = reading.timeMillis() - NANOSECONDS.toMillis(probeNanos);
+    /**
+     * The follower took {@code reading} after {@code probeNanos}, however long either message was delayed. An earlier, tighter bound stays
+     * unless the clock has passed it, so a delayed probe extends no deadline.
+     */
+    void recordProbeReply(ClockReading reading, long probeNanos, long nowNanos) {
+        long probedOffsetMillis = reading.timeMillis() - NANOSECONDS.toMillis(probeNanos);
+        long formerOffsetMillis =
+                maxOffsetMillis + Math.ceilDiv(Math.max(0, probeNanos - lastProbeNanos), NANOS_PER_DRIFT_MILLI);
+        boolean isFormerValid = formerOffsetMillis >= new Arrival(reading, nowNanos).getOffsetMillis();
+        maxOffsetMillis = isFormerValid ? Math.min(formerOffsetMillis, probedOffsetMillis) : probedOffsetMillis;
+        lastProbeNanos = probeNanos;
     }
 
     /** Returns an upper bound of the clock, or {@code Long.MIN_VALUE} before the first reply to a probe. */

@@ -19,20 +19,25 @@ public final class GroupClock {
     private final Environment environment;
     private final ProcessClock localClock;
     private final Map<String, FollowerClock> clocksByFollowerId = new LinkedHashMap<>();
-    private final StartTimeEstimator startTimeEstimator = new StartTimeEstimator();
+    private final String primaryId;
+    private final StartTimeEstimator startTimeEstimator;
     private @Nullable GroupTime cachedTime;
     private long cachedNanos;
 
-    public GroupClock(Environment environment, ProcessClock localClock) {
+    public GroupClock(
+            Environment environment, ProcessClock localClock, String primaryId, OutvotedClocks outvotedClocks) {
         this.environment = environment;
         this.localClock = localClock;
+        this.primaryId = primaryId;
+        this.startTimeEstimator = new StartTimeEstimator(outvotedClocks);
     }
 
     /** Loads the code of {@link #getTime}, which would otherwise delay the first writes after a failover. */
     public static void loadClasses() {
         ClockReading reading = new ClockReading(0, 0, true);
+        ClockBounds bounds = new ClockBounds("", 0, 0);
         GroupTime.combineReadings(List.of(reading, reading))
-                .withStartTime(new StartTimeEstimator().estimateStartTime(0, List.of(new ClockBounds("", 0, 0))));
+                .withStartTime(new StartTimeEstimator(new OutvotedClocks()).estimateStartTime(List.of(bounds, bounds)));
         new FollowerClock().recordReading(reading, 0);
     }
 
@@ -48,7 +53,9 @@ public final class GroupClock {
 
     /** Records a reading that the follower took after it had received a message that was sent at {@code probeNanos}. */
     public void recordProbeReply(String followerId, ClockReading reading, long probeNanos) {
-        clocksByFollowerId.computeIfAbsent(followerId, _ -> new FollowerClock()).recordProbeReply(reading, probeNanos);
+        clocksByFollowerId
+                .computeIfAbsent(followerId, _ -> new FollowerClock())
+                .recordProbeReply(reading, probeNanos, environment.getNanoTime());
         // An idle primary must also learn which clock is wrong, before it loses a member.
         cachedTime = null;
         getTime();
@@ -77,17 +84,19 @@ public final class GroupClock {
     private GroupTime computeTime(long nowNanos) {
         ClockReading localReading = localClock.getReading();
         List<ClockReading> readings = new ArrayList<>(List.of(localReading));
-        List<ClockBounds> bounds = new ArrayList<>();
+        List<ClockBounds> bounds = new ArrayList<>(
+                List.of(new ClockBounds(primaryId, localReading.timeMillis(), localReading.timeMillis())));
         for (Map.Entry<String, FollowerClock> follower : clocksByFollowerId.entrySet()) {
             ClockReading reading = follower.getValue().findReading(nowNanos);
             if (reading != null) {
                 readings.add(reading);
-                long maxMillis =
-                        Math.max(reading.timeMillis(), follower.getValue().computeMaxMillis(nowNanos));
-                bounds.add(new ClockBounds(follower.getKey(), reading.timeMillis(), maxMillis));
+                long maxMillis = follower.getValue().computeMaxMillis(nowNanos);
+                if (maxMillis != Long.MIN_VALUE) {
+                    bounds.add(new ClockBounds(
+                            follower.getKey(), reading.timeMillis(), Math.max(reading.timeMillis(), maxMillis)));
+                }
             }
         }
-        return GroupTime.combineReadings(readings)
-                .withStartTime(startTimeEstimator.estimateStartTime(localReading.timeMillis(), bounds));
+        return GroupTime.combineReadings(readings).withStartTime(startTimeEstimator.estimateStartTime(bounds));
     }
 }

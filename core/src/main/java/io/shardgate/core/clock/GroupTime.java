@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
  * @param timeMillis the group time: the median of the process clocks, or the earlier of two
  * @param deadlineBaseMillis the start of a new relative deadline, by {@link StartTimeEstimator}, or what {@code timeMillis} becomes if
  *     the pending steps last, whichever is later
+ * @param hasStartTime false if the clocks disagree, so that no command may use {@code deadlineBaseMillis}
  * @param writeTimeMillis the time of a new write, likewise, or 0 if no majority of the clocks decides it
  * @param earliestMillis the earliest process clock or wall clock
  * @param latestMillis the latest process clock or wall clock
@@ -23,6 +24,7 @@ import java.util.function.ToLongFunction;
 public record GroupTime(
         long timeMillis,
         long deadlineBaseMillis,
+        boolean hasStartTime,
         long writeTimeMillis,
         long earliestMillis,
         long latestMillis,
@@ -49,6 +51,7 @@ public record GroupTime(
         return new GroupTime(
                 timeMillis,
                 laterTimes[medianIndex],
+                false,
                 laterTimes[medianIndex],
                 sortTimes(readings, ClockReading::getEarlierMillis)[0],
                 laterTimes[laterTimes.length - 1],
@@ -64,6 +67,7 @@ public record GroupTime(
         return new GroupTime(
                 timeMillis,
                 Math.max(deadlineBaseMillis, start.deadlineBaseMillis()),
+                start.deadlineBaseMillis() != 0,
                 start.writeTimeMillis() == 0 ? 0 : Math.max(writeTimeMillis, start.writeTimeMillis()),
                 earliestMillis,
                 latestMillis,

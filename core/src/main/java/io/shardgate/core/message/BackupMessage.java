@@ -30,8 +30,9 @@ public sealed interface BackupMessage extends Message {
      *
      * @param cut present on a serving primary
      * @param isSwitching a shard of the group is changing its owner, so the primary holds no commit
-     * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has two clocks
+     * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has a majority of them
      * @param maxTimeMillis an upper bound of it, or 0
+     * @param disputedTimeMillis the latest of the clocks of a primary without such a majority, or 0
      */
     @Tag(value = 483, level = 4)
     record CutReply(
@@ -41,7 +42,8 @@ public sealed interface BackupMessage extends Message {
             @Tag(4) @Nullable GroupCut cut,
             @Tag(5) boolean isSwitching,
             @Tag(20) long minTimeMillis,
-            @Tag(21) long maxTimeMillis)
+            @Tag(21) long maxTimeMillis,
+            @Tag(660) long disputedTimeMillis)
             implements BackupMessage {}
 
     /** The committed state of each shard of which a group has a store, including those that it imports. */

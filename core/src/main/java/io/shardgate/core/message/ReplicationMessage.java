@@ -1,6 +1,7 @@
 package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.ClockError;
 import io.shardgate.core.topology.ClockReading;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
@@ -56,7 +57,12 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(7) int excludedPosition)
             implements ReplicationMessage {}
 
-    /** Entries from {@code firstIndex}, possibly none. A nonzero {@code probeId} asks for an immediate {@link Ack}. */
+    /**
+     * Entries from {@code firstIndex}, possibly none.
+     *
+     * @param probeId a positive one asks for an immediate {@link Ack}. A negative one is a clock probe, which the next one echoes
+     * @param clockErrors the outvoted clocks; only a clock probe has them
+     */
     @Tag(13)
     record Append(
             @Tag(1) long term,
@@ -67,7 +73,8 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(6) int roleVersion,
             @Tag(7) boolean isSyncFollower,
             @Tag(8) boolean isAsyncFollowerLagging,
-            @Tag(9) long probeId)
+            @Tag(9) long probeId,
+            @Tag(660) List<ClockError> clockErrors)
             implements ReplicationMessage {}
 
     /**

@@ -65,7 +65,7 @@ final class RequestPathCodecs {
             case DataReply reply -> writeReply(output, reply);
             case DataRefusal refusal
             when refusal.shardRoute() == null && refusal.groupRoute() == null -> writeRefusal(output, refusal);
-            case Append append -> writeAppend(output, append);
+            case Append append when append.clockErrors().isEmpty() -> writeAppend(output, append);
             case Ack ack -> writeAck(output, ack);
             case ReadIndexRequest request -> writeReadIndexRequest(output, request);
             case ReadIndexReply reply -> writeReadIndexReply(output, reply);
@@ -261,7 +261,8 @@ final class RequestPathCodecs {
                         readInt(input, 6),
                         readBoolean(input, 7),
                         readBoolean(input, 8),
-                        readLong(input, 9));
+                        readLong(input, 9),
+                        List.of());
     }
 
     /** A first pass counts the entries, so that the list is allocated once. */

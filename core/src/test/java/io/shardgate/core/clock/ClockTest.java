@@ -51,7 +51,7 @@ class ClockTest {
 
     @Test
     void groupTimeIsTheMedianOrTheEarlierOfTwo() {
-        GroupClock group = new GroupClock(environment, clock);
+        GroupClock group = createGroupClock();
         group.recordReading("b", new ClockReading(START_MILLIS + DAY_MILLIS, 0, true));
         group.recordReading("c", new ClockReading(START_MILLIS + 2 * DAY_MILLIS, 0, true));
         assertThat(group.getTime().timeMillis()).isEqualTo(START_MILLIS + DAY_MILLIS);
@@ -87,7 +87,7 @@ class ClockTest {
     @ParameterizedTest
     @ValueSource(ints = {1_000, 5_000})
     void readingsThatWaitedDuringPausesDoNotSetTheGroupTimeBack(int pauseMillis) {
-        GroupClock group = new GroupClock(environment, clock);
+        GroupClock group = createGroupClock();
         recordReadings(group, 0);
 
         for (int pauseCount = 0; pauseCount < 2; pauseCount++) {
@@ -103,7 +103,7 @@ class ClockTest {
 
     @Test
     void groupTimeFollowsClocksThatStayBehind() {
-        GroupClock group = new GroupClock(environment, clock);
+        GroupClock group = createGroupClock();
         recordReadings(group, 0);
 
         for (int index = 0; index < 20; index++) {
@@ -113,6 +113,10 @@ class ClockTest {
         }
 
         assertThat(group.getTime().timeMillis()).isEqualTo(START_MILLIS + elapsedMillis - DAY_MILLIS);
+    }
+
+    private GroupClock createGroupClock() {
+        return new GroupClock(environment, clock, "primary", new OutvotedClocks());
     }
 
     private void recordReadings(GroupClock group, long lagMillis) {

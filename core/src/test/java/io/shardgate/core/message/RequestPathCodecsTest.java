@@ -18,6 +18,7 @@ import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
+import io.shardgate.core.topology.ClockError;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -108,7 +109,9 @@ class RequestPathCodecsTest {
     private Object createValue(Type type) throws ReflectiveOperationException {
         if (type instanceof ParameterizedType listType) {
             List<Object> elements = new ArrayList<>();
-            for (int count = random.nextInt(4); count > 0; count--) {
+            // An append with clock errors has no direct codec.
+            boolean isEmpty = listType.getActualTypeArguments()[0] == ClockError.class;
+            for (int count = isEmpty ? 0 : random.nextInt(4); count > 0; count--) {
                 elements.add(createValue(listType.getActualTypeArguments()[0]));
             }
             return elements;

@@ -31,12 +31,12 @@ public record ExpiryTime(CommandType command, long millis, boolean isRelative) {
         return time;
     }
 
-    /** Returns the Unix time in milliseconds, for a duration that starts at {@code baseMillis}. */
+    /** Returns the Unix time in milliseconds of a relative time that starts at {@code baseMillis}. */
     public long computeDeadline(long baseMillis) {
-        if (isRelative && millis > Long.MAX_VALUE - baseMillis) {
+        if (millis > Long.MAX_VALUE - baseMillis) {
             throw createRangeError(command);
         }
-        return isRelative ? baseMillis + millis : millis;
+        return baseMillis + millis;
     }
 
     private static CommandException createRangeError(CommandType command) {

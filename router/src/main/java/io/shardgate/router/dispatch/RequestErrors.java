@@ -98,7 +98,7 @@ final class RequestErrors {
             case BAD_TOKEN -> "the token is ahead of the shard";
             case NO_SPACE -> "the group is out of disk space";
             case EXPIRED -> "the request expired in a queue of the storage node";
-            case NEEDS_GROUP_TIME -> "only a primary with a follower can judge the deadline of a key";
+            case NEEDS_GROUP_TIME -> "the time of a key's deadline needs a primary and a follower whose clocks agree";
             case LOCKED -> "a transaction has locked one of its keys";
             case STALLED -> "the storage node has stalled";
             case OUTCOME_UNKNOWN -> "the primary lost its term";

@@ -5,7 +5,7 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
-import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.simulator.runtime.SeededRandom;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Creates keys with deadlines, and reads and extends them from concurrent sessions. No key is created twice, so a key must never return once it
- * was seen absent. While at most one clock has been wrong, it must also last until its deadline.
+ * was seen absent. While at most one storage node's clock has been wrong, it must also last until its deadline.
  */
 public final class ExpiringKeys {
     private static final int KEY_COUNT = 8;
@@ -53,9 +53,9 @@ public final class ExpiringKeys {
         isStopped = true;
     }
 
-    /** Waits until the sweep has deleted every key. A scan deletes none. A wrong clock may have postponed a deadline. */
+    /** Waits until the sweep has deleted every key. A scan deletes none. Two wrong clocks may have postponed a deadline. */
     public void checkFinalState() {
-        if (countWrongClocks() > 0) {
+        if (countWrongClocks() > 1) {
             return;
         }
         Set<String> storedKeys = new TreeSet<>();
@@ -65,7 +65,9 @@ public final class ExpiringKeys {
     }
 
     private long countWrongClocks() {
-        return cluster.getHosts().stream().filter(Host::hasHadWrongClock).count();
+        return cluster.getHosts().stream()
+                .filter(host -> host instanceof StorageHost && host.hasHadWrongClock())
+                .count();
     }
 
     private void sendCommand(String command, Consumer<Reply> callback) {

@@ -69,13 +69,15 @@ final class CutResponder {
     private CutReply createReply(CutRequest request, @Nullable Primary primary, boolean isSwitching) {
         long minTimeMillis = 0;
         long maxTimeMillis = 0;
+        long disputedTimeMillis = 0;
         if (primary != null) {
             GroupTime time = primary.getGroupClock().getTime();
-            if (time.clockCount() >= 2) {
-                long ageMillis = primary.getGroupClock().getTimeAgeMillis();
-                // Without a majority of the members' clocks, the coordinator's clock decides between the two.
-                minTimeMillis = Math.max(time.timeMillis(), time.writeTimeMillis()) + ageMillis;
+            long ageMillis = primary.getGroupClock().getTimeAgeMillis();
+            if (time.writeTimeMillis() != 0) {
+                minTimeMillis = time.writeTimeMillis() + ageMillis;
                 maxTimeMillis = time.deadlineBaseMillis() + ageMillis;
+            } else {
+                disputedTimeMillis = Math.max(time.latestMillis(), time.deadlineBaseMillis()) + ageMillis;
             }
         }
         return new CutReply(
@@ -85,7 +87,8 @@ final class CutResponder {
                 primary == null ? null : createCut(),
                 isSwitching,
                 minTimeMillis,
-                maxTimeMillis);
+                maxTimeMillis,
+                disputedTimeMillis);
     }
 
     private void releaseCommits() {

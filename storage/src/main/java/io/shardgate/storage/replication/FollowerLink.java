@@ -370,6 +370,7 @@ final class FollowerLink {
         sentNanos = context.getNanoTime();
         sentRoleVersion = route.roleVersion();
         sentAsyncFollowerLagging = primary.isAsyncFollowerLagging();
+        long probeId = pendingProbeId != 0 ? pendingProbeId : startClockProbeIfDue();
         peer.sendMessage(new Append(
                 route.term(),
                 requireNonNull(session).sessionId(),
@@ -379,7 +380,8 @@ final class FollowerLink {
                 sentRoleVersion,
                 route.syncFollower().nodeId().equals(member.nodeId()),
                 sentAsyncFollowerLagging,
-                pendingProbeId != 0 ? pendingProbeId : startClockProbeIfDue()));
+                probeId,
+                probeId < 0 ? context.outvotedClocks().getErrors() : List.of()));
         pendingProbeId = 0;
         if (!entries.isEmpty()) {
             recordSentEntries(entries);

@@ -211,6 +211,9 @@ final class FollowerSession {
         }
         sessionMessageNanos = primary.getContactNanos();
         primary.updateRoles(append);
+        if (append.probeId() < 0) {
+            context.outvotedClocks().setErrors(append.clockErrors());
+        }
         if (state != State.STREAMING) {
             return;
         }

@@ -96,7 +96,8 @@ public final class Primary implements Role {
         this.replicas = data.replicas();
         this.listener = listener;
         this.metrics = metrics;
-        this.groupClock = new GroupClock(context.environment(), context.clock());
+        this.groupClock = new GroupClock(
+                context.environment(), context.clock(), context.settings().nodeId(), context.outvotedClocks());
         this.term = appointment.term();
         this.appointment = appointment;
         this.excludedNodeId = appointment.excludedNodeId();

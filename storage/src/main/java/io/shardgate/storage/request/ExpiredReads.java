@@ -54,7 +54,7 @@ final class ExpiredReads {
 
     ExecutionContext createContext(StorageRequest read) {
         long timeMillis = getExpiryMillis();
-        long baseMillis = clock == null || timeMillis == 0 ? 0 : clock.computeDeadlineBase();
+        long baseMillis = clock == null || timeMillis == 0 || !clock.hasStartTime() ? 0 : clock.computeDeadlineBase();
         return new ExecutionContext(timeMillis, baseMillis, read.readNanos + read.request.callId());
     }
 
@@ -68,8 +68,8 @@ final class ExpiredReads {
         if (groupMillis != 0) {
             read.expiryMillis = read.expiryMillis == 0 ? groupMillis : Math.min(read.expiryMillis, groupMillis);
         }
-        List<byte[]> expiredKeys = deadlines.listExpiredKeys(
-                groupMillis != 0 ? read.expiryMillis : context.clock().getTimeMillis(context.getNanoTime()));
+        List<byte[]> expiredKeys =
+                deadlines.listExpiredKeys(groupMillis != 0 ? read.expiryMillis : estimateLocalTime());
         if (expiredKeys.isEmpty() && !deadlines.lacksGroupTime()) {
             return false;
         }
@@ -79,6 +79,15 @@ final class ExpiredReads {
             deleteKeys(read, expiredKeys.subList(0, Math.min(expiredKeys.size(), MAX_DELETED_KEY_COUNT)));
         }
         return true;
+    }
+
+    /** A time that is too late only sends the read to the primary, so this corrects only a clock that is behind. */
+    private long estimateLocalTime() {
+        return context.clock().getTimeMillis(context.getNanoTime())
+                - Math.min(
+                        0,
+                        context.outvotedClocks()
+                                .getErrorMillis(context.settings().nodeId()));
     }
 
     private long getExpiryMillis() {

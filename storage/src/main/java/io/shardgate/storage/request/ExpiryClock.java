@@ -2,6 +2,7 @@ package io.shardgate.storage.request;
 
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.GroupTime;
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.storage.state.GroupState;
 
@@ -15,6 +16,7 @@ final class ExpiryClock {
 
     private final GroupClock groupClock;
     private final GroupState state;
+    private long lastBaseMillis;
 
     ExpiryClock(GroupClock groupClock, GroupState state) {
         this.groupClock = groupClock;
@@ -29,7 +31,20 @@ final class ExpiryClock {
 
     /** Returns the start of a relative deadline, or 0 below the format level of expiry. No router's clock counts, because it may be that of a member's host. */
     long computeDeadlineBase() {
-        return isEnabled() ? groupClock.getTime().deadlineBaseMillis() + getAgeMillis() : 0;
+        if (!isEnabled()) {
+            return 0;
+        }
+        long baseMillis = groupClock.getTime().deadlineBaseMillis() + getAgeMillis();
+        // A tighter bound must not raise a key's remaining time above the lifetime that was set.
+        if (baseMillis > lastBaseMillis || lastBaseMillis - baseMillis > ProcessClock.MAX_SLEWED_MILLIS) {
+            lastBaseMillis = baseMillis;
+        }
+        return lastBaseMillis;
+    }
+
+    /** Returns whether a command may use {@link #computeDeadlineBase}. */
+    boolean hasStartTime() {
+        return groupClock.getTime().hasStartTime();
     }
 
     /** Returns the time of a new write, or 0 if no majority of the members' clocks decides it. */

@@ -45,7 +45,8 @@ final class RequestIdClock {
                 group.isAgreed() ? group.timeMillis() : Math.max(latestMillis, routerMillis),
                 group.isAgreed(),
                 expiryClock.getExpiryMillis(),
-                expiryClock.computeDeadlineBase());
+                expiryClock.computeDeadlineBase(),
+                expiryClock.hasStartTime());
     }
 
     /** Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. */

@@ -177,6 +177,9 @@ final class WriteExecutor {
         if (executed.blockingLock() != null) {
             context.blockedWriteHandler().accept(call, executed.blockingLock());
             return;
+        } else if (call.getWriteRequest().lacksStartTime()) {
+            context.responder().sendRefusal(call, RefusalReason.NEEDS_GROUP_TIME);
+            return;
         }
         WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
         if (!result.changes().isEmpty()) {

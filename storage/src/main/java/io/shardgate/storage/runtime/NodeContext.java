@@ -1,5 +1,6 @@
 package io.shardgate.storage.runtime;
 
+import io.shardgate.core.clock.OutvotedClocks;
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.clock.RemoteClock;
 import io.shardgate.core.disk.Disk;
@@ -14,6 +15,7 @@ public record NodeContext(
         StorageSettings settings,
         ProcessClock clock,
         RemoteClock coordinatorClock,
+        OutvotedClocks outvotedClocks,
         SpaceGuard space) {
     public static final long MILLISECOND = 1_000_000;
     public static final long SECOND = 1_000 * MILLISECOND;
