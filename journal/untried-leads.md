@@ -10,8 +10,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Tokens | A client that keeps merging its tokens may keep a folded entry permanently, and such a token may hold fewer than 40 shards. |
 | Tokens | The recovery checker of `tools/promise_check` may report the refusal of a repeated write's folded token, and its `CALL` clients make no token reads without `TRANSACTIONS`. |
 | Trades | A read-only `TXN` whose locks are refused repeats its optimistic attempt without a limit. |
-| Router | The callback of a spilled reply may run after its connection has moved to another event loop. Spills and half-closes were not tried with NIO. |
-| Router | Input that arrives after a `TIMEOUT` runs once that write is resolved, although P6 names only `NOSPACE` and `CLUSTERDOWN`. |
 | Backup | A copy with the same backup ID may add inconsistent points while its written groups do not answer. `import --follow` may print its cutover steps before it fails for a forced recovery. |
 | Backup | A player's restore ignores a suspect checkpoint, so it may write an outvoted store's rows. A scrub's difference is lost to the backup if the shard moves before the next point. |
 | Backup | `backup stop` just after a loss of the metadata says that no backup runs, and the backup then resumes. |
@@ -22,5 +20,5 @@ Independent model testers and fixers noted these from reading the code. None has
 | Import | A killed import's writes in transit are not cancelled if its repetition runs on another host. |
 | Disks | Coordinators that move to other hosts with their addresses, and then return to their former hosts, find intact continuity records there. |
 
-These arguments that no fix exists await an independent attempt to refute them: [the pipeline at `SIGTERM`](bugs/sigterm-cuts-arriving-pipeline.md), and the two limits in `docs/promises.md`
+These arguments that no fix exists await an independent attempt to refute them: the two limits in `docs/promises.md`
 for tokens of the Java client of 0.2.0 and for `CALL` without `ENTRIES`.

@@ -44,3 +44,6 @@ range for a record.
   two members and the router that are ahead for over ten minutes, or a shard without any write whose members and router all start ahead.
 
 `WrongClockTest` and `ExpiryDuringDowntimeTest` check that such an ID runs once, that a cancelled one never runs, and that all expire later.
+
+A review proposed to refuse at the exact cutoff once the clocks are confirmed. It was not built: an exact watermark makes each late ID a range deletion and, after an `ERASETAG`, a purge of the store. Stored refusals
+would bring back the second mechanism that this design removed, and `CANCELREQUEST` could no longer answer for such an ID.

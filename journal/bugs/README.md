@@ -65,7 +65,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Finished commands filled a router's heap](retained-last-command.md)
 - [A retried unlock overtook a refused save](retry-overtakes-refused-save.md)
 - [A refused save held no slot in a connection's second outage](second-outage-starts-no-hold.md)
-- [Open: `SIGTERM` can cut a pipeline that is still arriving](sigterm-cuts-arriving-pipeline.md)
+- [Limit: `SIGTERM` can cut a pipeline that is still arriving](sigterm-cuts-arriving-pipeline.md)
 - [`SIGTERM` dropped the input in a router's socket](sigterm-dropped-socket-input.md)
 - [The simulated client recorded a child's entry under its root](simulated-client-misfiled-an-entry.md)
 - [A slow write of a closed connection overwrote a newer value](slow-execution-of-a-closed-write.md)
@@ -75,6 +75,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A write that got `TIMEOUT` replaced a later write of its connection](timed-out-resend-overtook-later-write.md)
 - [Refusals without a shard map were not counted](uncounted-refusals-without-map.md)
 - [An unlock ran behind a skipped save whose error was unsent](unlock-behind-skipped-save.md)
+- [A delayed unlock ran behind a save that was cancelled after its `TIMEOUT`](unlock-behind-cancelled-save.md)
+- [A close for memory made ioredis run `EXEC` without its `WATCH`](evicted-watch-loses-update.md)
+- [Writes with large replies closed their connection again and again](large-replies-close-connection.md)
 - [Unread replies ended a router](unread-replies-end-router.md)
 - [Writes behind slowly read replies overwrote newer values](writes-behind-a-slow-reader.md)
 - [Writes that waited for a slow write made other players' writes fail](writes-behind-a-slow-write.md)

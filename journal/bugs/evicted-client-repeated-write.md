@@ -22,4 +22,4 @@ The router also closed a connection whose unanswered write's request ID had expi
 **Cost.** A router may write up to 4 GiB of temporary files, with players' data, to `java.io.tmpdir` or `/var/tmp`. It uses no tmpfs, and leaves 1 GiB free. Without that space, large commands wait for the paused clients.
 A client that has written is no longer closed for reading nothing, and keeps up to 1.5 MiB in the channel's buffer.
 
-**Tests.** `ConnectionLifetimeTest.keepsAClientWithAPlainWriteWhoseUnreadReplyAnotherClientWaitsFor`, `skipsTheIncompleteSaveOfAPausedClientAndItsUnlock`, and `PipelineFailureTest.keepsTheConnectionIfTheIdOfAnUnansweredWriteHasExpired`.
+**Tests.** `ConnectionLifetimeTest.keepsAClientWithAWriteWhoseUnreadReplyAnotherClientWaitsFor`, `skipsTheIncompleteSaveOfAPausedClientAndItsUnlock`, and `PipelineFailureTest.keepsTheConnectionIfTheIdOfAnUnansweredWriteHasExpired`.

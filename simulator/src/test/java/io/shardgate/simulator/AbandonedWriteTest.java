@@ -328,6 +328,35 @@ class AbandonedWriteTest {
         assertThat(runInShortPause(olderWrites, closedWrites, newerWrites)).isEqualTo(expectedFields);
     }
 
+    /** The extent of the limit: after a pause that is no stall, the input equals that of a client which closes without waiting. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "500, 2"})
+    void closedWriteReplacesANewerValueOnlyAfterAShortPause(long pauseMillis, String expectedValue) {
+        firstRouter.setPaused(true);
+        sendWrite();
+        connection.closeConnection();
+        scenario.runForMillis(pauseMillis);
+        assertThat(scenario.runCommand("HSET", "inventory", "sword", "2").isError())
+                .isFalse();
+        firstRouter.setPaused(false);
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
+    /** A stock client resends a whole pipeline that the stop of its router has cut. */
+    @ParameterizedTest
+    @CsvSource({"'', 1", "'SESSION NEW REQID save-1 ', 2"})
+    void resentWriteReplacesANewerValueOnlyWithoutARequestId(String prefix, String expectedValue) {
+        String[] write = (prefix + "HSET inventory sword 1").split(" ");
+        connection.sendCommand(List.of(write), replies::add);
+        scenario.awaitFirst(replies);
+        firstRouter.killProcess();
+        scenario.runCommand("HSET", "inventory", "sword", "2");
+
+        assertThat(scenario.runCommand(write).isError()).isFalse();
+
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
     /** Delays the router's messages to the storage nodes, and then sends {@code writeCount} other writes, 100 ms apart. */
     private void delayStorageLinks(int writeCount) {
         scenario.network.delayLinks(

@@ -107,10 +107,16 @@ class ErrorSequenceTest {
                 scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k").getText();
         String raisedToken = errorText.replaceFirst("WRONGTYPE .* token=", "");
 
+        // The old token may read its own state, and no earlier one.
         assertThat(scenario.awaitFirst(scenario.probeRead(scenario.getAsyncFollower(0), getSequence(token))))
                 .isInstanceOfSatisfying(
                         DataReply.class,
-                        reply -> assertThat(reply.sequence()).isGreaterThanOrEqualTo(getSequence(token)));
+                        reply -> assertThat(reply.hints().committedSequence()).isEqualTo(getSequence(token)));
+        assertThat(scenario.runCommand("SESSION", token, "TYPE", "k")
+                        .getElement(1)
+                        .getText())
+                .as("the type through the router that has sent the error")
+                .isEqualTo("hash");
         assertExcludesLaggingFollower(getSequence(raisedToken));
         assertReadsNewValueOnAnotherRouter(raisedToken);
     }

@@ -244,6 +244,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         return !isClosed && encodingCount == 0 && getUnsentBytes() < HIGH_WATER_MARK_BYTES;
     }
 
+    /** The largest reply has half of the default limit, so an eighth remains for small messages. */
+    @Override
+    public boolean isNearlyFull() {
+        return getUnsentBytes() > environment.getSettings().sendBufferLimitBytes() / 8 * 3;
+    }
+
     /** Returns true at every second call while a send, or the handshake, is unanswered. */
     boolean pollSilence() {
         if (silentPollCount < 0) {

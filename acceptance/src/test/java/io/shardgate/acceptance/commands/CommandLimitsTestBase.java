@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.commands.LimitCommands.Case;
+import io.shardgate.acceptance.commands.LimitCommands.SingleCase;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.transport.Ports;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,9 +19,12 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -89,7 +94,49 @@ abstract class CommandLimitsTestBase {
                 sendOnManyConnections(
                         cluster, limitCase.name(), encodeRequest(Envelope.TXN, limitCase.isWrite(), steps));
             }
+            sendSingleCases(cluster);
+            assertEveryCommandHasACase(cluster);
         }
+    }
+
+    private static void sendSingleCases(ClusterFixture cluster) throws Exception {
+        assertThat(sendUntilFinal(cluster, "set-up", encodeSingleCommand(LimitCommands.createLargeReplyWrite())))
+                .endsWith("$1000000");
+        for (SingleCase limitCase : LimitCommands.listSingleCases()) {
+            String command = limitCase.command().get();
+            String name = command.split(" ", 2)[0];
+            Request request = encodeSingleCommand(command);
+            assertThat(sendUntilFinal(cluster, name, request)).as(name).matches(limitCase.expectedPattern());
+            sendOnManyConnections(cluster, name, request);
+        }
+    }
+
+    /** The router lists its own commands and those of the nodes, but not the guards. */
+    private static void assertEveryCommandHasACase(ClusterFixture cluster) throws IOException {
+        Set<String> testedNames = new HashSet<>();
+        LimitCommands.listCases().stream()
+                .flatMap(limitCase -> limitCase.steps().get().stream())
+                .forEach(step -> testedNames.add(step.split(" ", 2)[0]));
+        LimitCommands.listSingleCases().stream()
+                .map(limitCase -> limitCase.command().get())
+                .forEach(command -> testedNames.addAll(
+                        command.startsWith("TXN ")
+                                ? List.of(command.split(" ", -1))
+                                : List.of(command.split(" ", 2)[0])));
+        try (RespConnection connection = new RespConnection(cluster.getRouterPort(0))) {
+            Stream<String> listedNames = connection.sendCommand(List.of("COMMAND", "LIST")).elements().stream()
+                    .map(name -> name.getContent().toUpperCase(Locale.ROOT));
+            Stream<String> guardNames = Stream.of(CommandType.values())
+                    .filter(type -> type.getCategory() == CommandType.Category.GUARD)
+                    .map(CommandType::name);
+            assertThat(Stream.concat(listedNames, guardNames).filter(name -> !testedNames.contains(name)))
+                    .as("the commands without a case in LimitCommands")
+                    .isEmpty();
+        }
+    }
+
+    private static Request encodeSingleCommand(String command) {
+        return encodeRequest(Envelope.PLAIN, false, List.of(command));
     }
 
     private static boolean isBeyondTransactionLimit(List<String> steps) {

@@ -18,6 +18,7 @@ final class LimitCommands {
     private static final String BACKTRACKING_PATTERN = "*" + "a".repeat(1_500) + "b";
     private static final String REPLY_ERROR = "-" + Pattern.quote(Limits.REPLY_TOO_LARGE_ERROR);
     private static final String EXAMINATION_ERROR = "-TOOLARGE the data that a (read|write) examines .*";
+    private static final String LARGE_REPLY_ID = "largest-reply";
     private static final int STEP_COUNT = Limits.MAX_TXN_STEPS - 2;
     private static final int NAME_COUNT = Limits.MAX_LISTED_FIELDS;
 
@@ -28,6 +29,9 @@ final class LimitCommands {
      *     lines and the last of them, without the contents of bulk strings
      */
     record Case(String name, boolean isWrite, String expectedPattern, Supplier<List<String>> steps) {}
+
+    /** A command that cannot be a step of a transaction. {@code expectedPattern} is as in {@link Case}. */
+    record SingleCase(String expectedPattern, Supplier<String> command) {}
 
     private LimitCommands() {}
 
@@ -127,6 +131,67 @@ final class LimitCommands {
                         true,
                         "1 :50000",
                         () -> cycleSteps("HSETNX {t}small g 1", "HLEN {t}wide", "HDELIFEQ {t}small g 1")),
+                createRead("HRANDFIELD of large values", REPLY_ERROR, 1, () -> "HRANDFIELD {t}wide 10000 WITHVALUES"),
+                createRead("HRANDFIELD of most fields", "900001 [$][1-6]", 1, () -> "HRANDFIELD {t}many 900000"),
+                createRead("HRANDFIELD with repetitions", REPLY_ERROR, 1, () -> "HRANDFIELD {t}long -1000 WITHVALUES"),
+                createRead("MEMORY USAGE", "1 :[0-9]{9}", 1, () -> "MEMORY USAGE {t}wide"),
+                new Case(
+                        "lengths of the largest values",
+                        false,
+                        EXAMINATION_ERROR,
+                        () -> cycleSteps("STRLEN {t}largest", "HSTRLEN {t}long f")),
+                new Case(
+                        "deadlines",
+                        true,
+                        "1 [+]OK",
+                        () -> cycleSteps(
+                                "SETEX {t}e 9999 1",
+                                "PSETEX {t}e 9999000 1",
+                                "GETEX {t}e EX 9999",
+                                "EXPIRE {t}many 9999",
+                                "PEXPIRE {t}many 9999000",
+                                "EXPIREAT {t}many 9999999999",
+                                "PEXPIREAT {t}many 9999999999000",
+                                "PERSIST {t}many",
+                                "TTL {t}e",
+                                "PTTL {t}e",
+                                "EXPIRETIME {t}e",
+                                "PEXPIRETIME {t}e")),
+                new Case(
+                        "floats",
+                        true,
+                        "1 [$][0-9]+",
+                        () -> cycleSteps("INCRBYFLOAT {t}f 1e300", "HINCRBYFLOAT {t}small x 1e300")),
+                new Case(
+                        "comparisons with the largest values",
+                        true,
+                        EXAMINATION_ERROR,
+                        () -> cycleSteps("DELIFEQ {t}largest x", "SETNX {t}largest x", "HDELIFEQ {t}long f x")),
+                new Case(
+                        "exchanges of a large value",
+                        true,
+                        "-TOOLARGE .*",
+                        () -> cycleSteps("GETEX {t}m", "GETDEL {t}absent", "GETSET {t}c 1")),
+                createWrite(
+                        "MSET of the most keys",
+                        "1 [+]OK",
+                        () -> "MSET" + joinArguments(100_000, index -> "{erased}" + index + " 1")),
+                createWrite(
+                        "MSETNX of the most keys",
+                        "1 :0",
+                        () -> "MSETNX" + joinArguments(100_000, index -> "{erased}" + index + " 1")),
+                createWrite(
+                        "MSETEX beyond the write limit",
+                        "-TOOLARGE .*",
+                        () -> "MSETEX 300000" + joinArguments(300_000, index -> "{t}" + index + " 1") + " EX 9999"),
+                createWrite(
+                        "UNLINK of the most keys",
+                        "1 :(50000|0)",
+                        () -> "UNLINK" + joinArguments(50_000, index -> "{erased}" + index)),
+                createWrite(
+                        "HGETDEL of large values",
+                        "-TOOLARGE .*",
+                        () -> "HGETDEL {t}wide FIELDS 50000" + joinArguments(50_000, String::valueOf)),
                 createWrite("SET with GET", "1 [$]8388608", () -> "SET {t}largest " + LARGEST_VALUE + " GET"),
                 createWrite("HMSET of a repeated field", "1 [+]OK", () -> "HMSET {t}many" + " 0 1".repeat(200_000)),
                 createWrite(
@@ -143,6 +208,44 @@ final class LimitCommands {
                         "HDEL of large values",
                         "1 :(49000|0)",
                         () -> "HDEL {t}wide" + joinArguments(49_000, String::valueOf)));
+    }
+
+    /** They follow {@link #listCases}, whose keys they use. Each gets a new connection. */
+    static List<SingleCase> listSingleCases() {
+        Stream<SingleCase> arityErrors = Stream.of("DISCARD", "EXEC", "MULTI", "READONLY", "RESET", "TIME", "UNWATCH")
+                .map(name -> new SingleCase("-ERR wrong number of arguments .*", () -> name + " " + LARGEST_VALUE));
+        Stream<SingleCase> largeArguments = Stream.of(
+                        "ACL", "AUTH", "CALL", "CLIENT SETNAME", "FAULT LAG", "HOTTAGS", "SELECT", "SLOWLOG GET")
+                .map(name -> new SingleCase("-(ERR|TOOLARGE) .*", () -> name + " " + LARGEST_VALUE));
+        Stream<SingleCase> others = Stream.of(
+                new SingleCase("1 [$]8388608", () -> "PING " + LARGEST_VALUE),
+                new SingleCase("1 [$]8388608", () -> "ECHO " + LARGEST_VALUE),
+                new SingleCase("1 [+]OK", () -> "QUIT " + LARGEST_VALUE),
+                new SingleCase("[0-9]+ [*]0", () -> "COMMAND INFO" + " SET".repeat(200_000)),
+                new SingleCase("13 .*", () -> "CONFIG GET" + " *".repeat(NAME_COUNT)),
+                new SingleCase("1 [$][0-9]+", () -> "INFO" + " all".repeat(NAME_COUNT)),
+                new SingleCase("15 [*]0", () -> "HELLO 2" + " SETNAME x".repeat(400_000)),
+                new SingleCase("4 [*]0", () -> "MULTIPLEX" + " POOLS".repeat(NAME_COUNT)),
+                new SingleCase("-TOOLARGE .*", () -> "TOKENMERGE" + " NEW".repeat(NAME_COUNT)),
+                new SingleCase("-BADTOKEN .*", () -> "SESSION " + LARGEST_VALUE + " GET {t}m"),
+                new SingleCase("1 [+]OK", () -> "WATCH" + joinArguments(30_000, String::valueOf)),
+                new SingleCase("1 :5[0-9]{4}", () -> "DBSIZE"),
+                new SingleCase("1 :(50000|0)", () -> "ERASETAG erased"),
+                new SingleCase("[0-9]+ [$]1000000", () -> "GETREPLY {t} " + LARGE_REPLY_ID),
+                new SingleCase("1 :0", () -> "CANCELREQUEST {t} " + LARGE_REPLY_ID),
+                new SingleCase(
+                        EXAMINATION_ERROR,
+                        () -> "TXN"
+                                + " 5 REQUIRE {t}long f NE x 4 REQUIREVALUE {t}largest NE x 4 REQUIRELEN {t}many GT 0"
+                                        .repeat(STEP_COUNT / 4)
+                                + " 3 REQUIREVERSION {t}absent 0 2 GET {t}c"));
+        return Stream.of(arityErrors, largeArguments, others)
+                .flatMap(cases -> cases)
+                .toList();
+    }
+
+    static String createLargeReplyWrite() {
+        return "SESSION NEW REQID " + LARGE_REPLY_ID + " TXN 3 SET {t}c 1 34 MGET" + " {t}m".repeat(33);
     }
 
     private static Case createRead(String name, String expectedPattern, int stepCount, Supplier<String> command) {

@@ -21,8 +21,8 @@ class PipelineOutageTest {
 
             assertThat(sendLines(connection, "SET {b}:save 1", "DEL {b}:lock", "SET a 1"))
                     .containsExactly("-TIMEOUT", "-CLUSTERDOWN", "+OK");
-            // If each command of this pipeline waited for a request timeout, it would exceed the timeout of the test.
-            String[] reads = Collections.nCopies(400, "MGET a b").toArray(String[]::new);
+            // If each window of this pipeline waited for a request timeout, it would exceed the timeout of the test.
+            String[] reads = Collections.nCopies(5_000, "MGET a b").toArray(String[]::new);
             assertThat(assertTimeout(WAIT_TIMEOUT, () -> sendLines(connection, reads)))
                     .containsOnly("-CLUSTERDOWN");
 

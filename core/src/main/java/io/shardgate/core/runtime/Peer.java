@@ -12,4 +12,9 @@ public interface Peer {
 
     /** Returns false while the send buffer is above its limit; the caller should then withhold bulk data. */
     boolean isWritable();
+
+    /** Returns whether one more message of the largest size could exceed the send buffer, which closes the connection. */
+    default boolean isNearlyFull() {
+        return false;
+    }
 }

@@ -66,7 +66,7 @@ public final class ClientConnection {
         return (newRouter, newChannel) -> {
             ClientConnection successor = new ClientConnection(newRouter, newChannel, state);
             successor.transaction.inheritTransaction(transaction);
-            successor.pipeline.inheritPlainWrite(pipeline);
+            successor.pipeline.inheritWrites(pipeline);
             return successor;
         };
     }
@@ -138,9 +138,12 @@ public final class ClientConnection {
         return transaction.isQueuing() || transaction.getBufferedBytes() > 0;
     }
 
-    /** Returns whether a close could make the client resend a pipeline in which a write without a request ID has run. */
-    public boolean mayRepeatWrite() {
-        return pipeline.hasPlainWrite();
+    /**
+     * Returns whether a stock client's reconnection could change data wrongly. It may resend a pipeline, which repeats a plain write and moves
+     * a read behind a write with a request ID. Or it may continue a transaction without its {@code WATCH} or {@code MULTI}.
+     */
+    public boolean isUnsafeToClose() {
+        return pipeline.hasEverWritten() || hasOpenTransaction() || transaction.isAborted();
     }
 
     /** Returns whether a write has arrived since the connection was last idle. */
@@ -268,7 +271,7 @@ public final class ClientConnection {
         if (isInputEnded) {
             return;
         }
-        boolean isFatal = error.isFatal() && !(error.isDiscarding() && mayRepeatWrite());
+        boolean isFatal = error.isFatal() && !(error.isDiscarding() && isUnsafeToClose());
         if (error.isRepeated()) {
             if (isFatal) {
                 endInput();

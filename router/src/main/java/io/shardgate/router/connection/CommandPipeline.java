@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the commands of one connection. Invariant: the writes on one slot take effect in the order sent, and none runs behind one that a
- * fault has skipped, unless it arrived after that one's error was sent.
+ * fault has skipped, unless it arrived after {@code NOSPACE} or {@code CLUSTERDOWN} was sent.
  *
  * <p>A command starts once the earlier commands on its slots have completed, so each slot has at most one request in flight. A command that
  * completes without a node's reply becomes a cause of {@link SkippedWrites}, and a write that may still be applied blocks its slot.
@@ -51,6 +51,10 @@ final class CommandPipeline {
     private final SkippedWrites skippedWrites = new SkippedWrites();
     private final CommandDeadlines deadlines;
     private final BitSet blockedSlots = new BitSet(0);
+
+    /** The slots whose last error is the {@code TIMEOUT} of a plain write, which its resolution may cancel. Their next write is refused. */
+    private final BitSet timedOutSlots = new BitSet(0);
+
     private final ArrayDeque<PendingCommand> readyCommands = new ArrayDeque<>();
     private int waitingCount;
     private long nextIndex;
@@ -60,7 +64,7 @@ final class CommandPipeline {
     private long pipelineStartIndex;
 
     private boolean hasWrite;
-    private boolean hasPlainWrite;
+    private boolean hasEverWritten;
     private boolean isStartingCommands;
 
     CommandPipeline(
@@ -113,7 +117,7 @@ final class CommandPipeline {
 
     /** Returns whether a failed write still affects later commands. */
     boolean hasFailedWrites() {
-        return !skippedWrites.isEmpty() || !blockedSlots.isEmpty();
+        return !skippedWrites.isEmpty() || !blockedSlots.isEmpty() || !timedOutSlots.isEmpty();
     }
 
     /** Returns whether the client has sent more than one command since the connection was last idle. */
@@ -126,13 +130,13 @@ final class CommandPipeline {
         return hasWrite;
     }
 
-    /** Returns whether a plain write was ever added. An idle moment does not prove that the client has finished that pipeline. */
-    boolean hasPlainWrite() {
-        return hasPlainWrite;
+    /** Returns whether a write was ever added. An idle moment does not prove that the client has finished that pipeline. */
+    boolean hasEverWritten() {
+        return hasEverWritten;
     }
 
-    void inheritPlainWrite(CommandPipeline predecessor) {
-        hasPlainWrite = predecessor.hasPlainWrite;
+    void inheritWrites(CommandPipeline predecessor) {
+        hasEverWritten = predecessor.hasEverWritten;
     }
 
     boolean hasCapacity() {
@@ -234,7 +238,7 @@ final class CommandPipeline {
         command.deadlineNanos = deadlines.computeDeadlineNanos();
         command.bufferedBytes = requestBytes;
         hasWrite |= command.isWrite;
-        hasPlainWrite |= command.isPlainWrite();
+        hasEverWritten |= command.isWrite;
         enqueueCommand(command);
         waitingCount++;
         if (slotQueues.addCommand(command)) {
@@ -264,6 +268,9 @@ final class CommandPipeline {
         command.error = error;
         if (successorError != null) {
             addCause(command, successorError);
+            if (error.status() == CallResult.Status.TIMEOUT && command.isPlainWrite()) {
+                Arrays.stream(command.slots).forEach(timedOutSlots::set);
+            }
         }
         completeCommand(command, null, reply);
     }
@@ -308,6 +315,7 @@ final class CommandPipeline {
 
     private void addCause(PendingCommand command, CallResult successorError) {
         if (!command.isWatch) {
+            Arrays.stream(command.slots).forEach(timedOutSlots::clear);
             skippedWrites.addCause(
                     command, successorError, router.getEnvironment().getNanoTime());
         }
@@ -366,8 +374,7 @@ final class CommandPipeline {
             readyCommands.remove();
             waitingCount--;
             command.startNanos = router.getEnvironment().getNanoTime();
-            CallResult error =
-                    command.isWrite && command.error == null ? skippedWrites.findError(command) : command.error;
+            CallResult error = command.isWrite && command.error == null ? findWriteError(command) : command.error;
             if (error != null) {
                 command.error = error;
                 addCause(command, error);
@@ -377,6 +384,12 @@ final class CommandPipeline {
             }
         }
         outputWait.setWaiting(!readyCommands.isEmpty());
+    }
+
+    private @Nullable CallResult findWriteError(PendingCommand write) {
+        boolean followsTimeout =
+                !timedOutSlots.isEmpty() && Arrays.stream(write.slots).anyMatch(timedOutSlots::get);
+        return followsTimeout ? CallResult.BEHIND_UNRESOLVED_WRITE : skippedWrites.findError(write);
     }
 
     private final class CommandFence implements SlotFence {

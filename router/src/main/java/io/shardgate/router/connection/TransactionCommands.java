@@ -90,6 +90,11 @@ final class TransactionCommands {
         transaction = predecessor.transaction;
     }
 
+    /** Returns whether the next {@code EXEC} fails because of an earlier error. */
+    boolean isAborted() {
+        return transaction.isAborted;
+    }
+
     long getBufferedBytes() {
         return transaction.byteCount;
     }

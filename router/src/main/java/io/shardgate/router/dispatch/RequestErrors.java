@@ -101,7 +101,7 @@ final class RequestErrors {
             case NEEDS_GROUP_TIME -> "the time of a key's deadline needs a primary and a follower whose clocks agree";
             case LOCKED -> "a transaction has locked one of its keys";
             case STALLED -> "the storage node has stalled";
-            case OUTCOME_UNKNOWN -> "the primary lost its term";
+            case OUTCOME_UNKNOWN -> "the primary lost its term, or could not send the reply";
         };
     }
 }

@@ -248,7 +248,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             input.endIteration();
             parseInput();
             endEviction();
-        } else if (!connection.mayRepeatWrite() || connection.isMultiplexed()) {
+        } else if (!connection.isUnsafeToClose() || connection.isMultiplexed()) {
             abortClient("it neither reads nor sends, and other clients need memory");
         } else if (output.getSpillableBytes() > 0) {
             spillOutput();
@@ -515,7 +515,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         advanceCommands();
         isServiceDeferred = false;
         long writeTimeoutMillis = server.getSettings().writeTimeout().toMillis();
-        if (activity.getBlockedMillis() >= writeTimeoutMillis && !connection.mayRepeatWrite()) {
+        if (activity.getBlockedMillis() >= writeTimeoutMillis && !connection.isUnsafeToClose()) {
             abortClient("it has read no reply for " + writeTimeoutMillis + " ms");
             return;
         }

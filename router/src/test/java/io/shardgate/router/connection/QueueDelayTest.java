@@ -31,11 +31,12 @@ class QueueDelayTest {
     private long maxLatencyMillis;
 
     @ParameterizedTest
-    @CsvSource({"500 GET b, 40", "500 INCR b, 135"})
-    void refusesTheExcessOfAThreefoldLoadAtOnceAndRecoversAtOnce(String command, long expectedMaxLatencyMillis) {
+    @CsvSource({"500 GET b, 65, 40", "500 INCR b, 147, 135"})
+    void refusesTheExcessOfAThreefoldLoadAtOnceAndRecoversAtOnce(
+            String command, long expectedStartLatencyMillis, long expectedMaxLatencyMillis) {
         runLoad(command, 6, 500);
         runLoad(command, 30, 500);
-        assertThat(maxLatencyMillis).as("while the limit detects the burst").isLessThan(150);
+        assertThat(maxLatencyMillis).as("while the limit detects the burst").isLessThan(expectedStartLatencyMillis);
         runLoad(command, 30, 2_000);
         assertThat(answerCount).isEqualTo(2_000 * CAPACITY_PER_MILLI);
         assertThat(maxLatencyMillis).isLessThan(expectedMaxLatencyMillis);

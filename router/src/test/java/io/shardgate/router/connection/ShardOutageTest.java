@@ -118,6 +118,25 @@ class ShardOutageTest {
     }
 
     @Test
+    void refusesADelayedUnlockBehindACancelledSave() {
+        client.sendCommands(SAVE);
+        fixture.takeOnlyRequest();
+        fixture.reportOutageForMillis(3_500);
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n");
+        var cancellation = fixture.takeRequests().stream()
+                .filter(request -> request.message().requestId() != null)
+                .toList()
+                .getLast();
+        endOutage();
+        fixture.sendReply(cancellation, FAILED_GUARD, 2);
+
+        assertThat(client.sendCommands(UNLOCK)).isEqualTo("-CLUSTERDOWN\r\n");
+
+        client.sendCommands(SAVE);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(SAVE);
+    }
+
+    @Test
     void stopsResolvingAWriteAfterItsClientHasClosed() {
         client.sendCommands("SESSION NEW REQID save-1 " + SAVE);
         fixture.reportOutageForMillis(2_000);

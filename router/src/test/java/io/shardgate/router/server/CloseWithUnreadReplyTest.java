@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,6 +31,45 @@ class CloseWithUnreadReplyTest {
                     .asString(ISO_8859_1)
                     .isEqualTo("+OK\r\n");
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(90));
+        }
+    }
+
+    /** The extent of the limit: the router's kernel has acknowledged a prefix of the writes, and each complete one of those runs. */
+    @Test
+    void runsTheWritesThatTheClientsKernelHasSentBeforeItsReset() throws Exception {
+        try (ServerFixture fixture = new ServerFixture(RespServerSettings.createDefault(), null, 20_000)) {
+            fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+            CompletableFuture<Boolean> loopRelease = new CompletableFuture<>();
+            int writeCount = -1;
+            try (SocketChannel client =
+                    SocketChannel.open(fixture.server.getAddress().resolveAddress())) {
+                client.write(ISO_8859_1.encode("PING\r\n"));
+                assertThat(client.read(ByteBuffer.allocate(1))).isEqualTo(1);
+                CountDownLatch blockedLoops = new CountDownLatch(2);
+                for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+                    fixture.server.selectLoop(loopIndex, false).environment().execute(() -> {
+                        blockedLoops.countDown();
+                        loopRelease.join();
+                    });
+                }
+                blockedLoops.await();
+                client.configureBlocking(false);
+                ByteBuffer request;
+                do {
+                    writeCount++;
+                    // A request ID lets the write run even if the blocked loops count as a stall.
+                    request = ISO_8859_1.encode(
+                            "SESSION NEW REQID save SET " + writeCount + " " + "x".repeat(10_000) + "\r\n");
+                    client.write(request);
+                } while (!request.hasRemaining());
+            } finally {
+                loopRelease.complete(true);
+            }
+            while (fixture.server.getRegistry().getConnectionCount() > 0) {
+                Thread.sleep(1);
+            }
+
+            assertThat(fixture.answeredWriteCount.get()).isBetween(1, writeCount - 1);
         }
     }
 

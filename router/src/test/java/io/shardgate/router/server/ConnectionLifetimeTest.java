@@ -93,17 +93,17 @@ class ConnectionLifetimeTest {
         }
     }
 
-    /** After a close, the client would resend its write. */
-    @Test
-    void keepsAClientWithAPlainWriteWhoseUnreadReplyAnotherClientWaitsFor() throws Exception {
+    /** After a close, the client would resend its pipeline. A request ID protects the write, but not the read before it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SET key 1 GET\r\nDEL key\r\n", "GET key\r\nSESSION NEW REQID claim GETDEL key\r\n"})
+    void keepsAClientWithAWriteWhoseUnreadReplyAnotherClientWaitsFor(String pipeline) throws Exception {
         byte[] value = new byte[30 << 20];
         new Random(1).nextBytes(value);
         byte[] reply = new RespWriter().writeBulkString(value).takeBytes();
         try (ServerFixture fixture = new ServerFixture(smallSettings, null, 20_000)) {
             fixture.publishReplyingGroup(reply);
             Socket blockedClient = fixture.connectClient();
-            assertThat(readFirstByte(blockedClient, "SET key 1 GET\r\nDEL key\r\n"))
-                    .isEqualTo('$');
+            assertThat(readFirstByte(blockedClient, pipeline)).isEqualTo('$');
 
             Socket otherClient = fixture.connectClient();
             assertThat(readFirstByte(otherClient, "GET key\r\n")).isEqualTo('$');
@@ -112,6 +112,9 @@ class ConnectionLifetimeTest {
             byte[] rest = blockedClient.getInputStream().readNBytes(reply.length - 1);
             assertThat(Arrays.equals(rest, 0, rest.length, reply, 1, reply.length))
                     .isTrue();
+            if (pipeline.contains("SESSION")) {
+                skipLines(blockedClient, 3);
+            }
             assertThat(Arrays.equals(blockedClient.getInputStream().readNBytes(reply.length), reply))
                     .isTrue();
             waitUntil(() -> fixture.server.getSpillFiles().getUsedBytes() == 0);
@@ -128,17 +131,30 @@ class ConnectionLifetimeTest {
             assertThat(readFirstByte(client, "SET gold 100\r\n")).isEqualTo('+');
             String save = "*3\r\n$3\r\nSET\r\n$4\r\nsave\r\n$1000000\r\n" + "x".repeat(1_000_000);
             writeText(client, isTransaction ? "MULTI\r\n" + save + "\r\n" : save);
-            CreditPool pool = fixture.server.getPool();
-            waitUntil(() -> pool.getGrantedBytes() > 900_000);
-
-            CreditAccount other = new ManualOwner(pool).account;
-            // Each refused reservation evicts an inactive holder.
-            waitUntil(() -> !other.ensureCredit(32 << 20, Priority.ARRIVING) && pool.getGrantedBytes() == 0);
+            evictClient(fixture.server.getPool(), 900_000);
             writeText(client, (isTransaction ? "EXEC\r\n" : "\r\n") + "DEL save\r\n");
 
             assertThat(readLines(client).skip(isTransaction ? 3 : 1).limit(2))
                     .containsExactly("-CLUSTERDOWN", "-CLUSTERDOWN");
             assertThat(fixture.answeredWriteCount).hasValue(1);
+        }
+    }
+
+    /** After a close, ioredis reconnects, and sends the rest of the transaction without its beginning. */
+    @ParameterizedTest
+    @ValueSource(strings = {"WATCH %s\r\n", "MULTI\r\nDEL %s\r\n"})
+    void keepsAClientWhoseOpenTransactionIsEvicted(String beginning) throws Exception {
+        try (ServerFixture fixture = new ServerFixture(smallSettings, null, 20_000)) {
+            fixture.publishReplyingGroup(":1\r\n".getBytes(ISO_8859_1));
+            Socket client = fixture.connectClient();
+            assertThat(readFirstByte(client, beginning.formatted(("k".repeat(1_000) + " ").repeat(50))))
+                    .isEqualTo('+');
+            evictClient(fixture.server.getPool(), 0);
+
+            writeText(client, (beginning.startsWith("WATCH") ? "MULTI\r\n" : "") + "SET gold 90\r\nEXEC\r\n");
+
+            assertThat(readLines(client).limit(4)).endsWith("-CLUSTERDOWN");
+            assertThat(fixture.answeredWriteCount).hasValue(0);
         }
     }
 
@@ -163,6 +179,13 @@ class ConnectionLifetimeTest {
         }
     }
 
+    private static void evictClient(CreditPool pool, long minHeldBytes) throws InterruptedException {
+        waitUntil(() -> pool.getGrantedBytes() > minHeldBytes);
+        CreditAccount other = new ManualOwner(pool).account;
+        // Each refused reservation evicts an inactive holder.
+        waitUntil(() -> !other.ensureCredit(32 << 20, Priority.ARRIVING) && pool.getGrantedBytes() == 0);
+    }
+
     private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Thread.sleep(1);
@@ -171,6 +194,14 @@ class ConnectionLifetimeTest {
 
     private static Stream<String> readLines(Socket client) throws IOException {
         return new BufferedReader(new InputStreamReader(client.getInputStream(), ISO_8859_1)).lines();
+    }
+
+    private static void skipLines(Socket client, int lineCount) throws IOException {
+        for (int remainingCount = lineCount; remainingCount > 0; ) {
+            int nextByte = client.getInputStream().read();
+            assertThat(nextByte).isNotNegative();
+            remainingCount -= nextByte == '\n' ? 1 : 0;
+        }
     }
 
     private static void writeText(Socket client, String text) throws IOException {

@@ -4,35 +4,34 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.RespValues;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** See journal/bugs/sigterm-cuts-arriving-pipeline.md. */
+/** A stopping router cannot see the end of a pipeline. See journal/bugs/sigterm-cuts-arriving-pipeline.md. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DrainedPipelineTest {
-    private static final String REPLY_DESCRIPTION =
-            "the reply to the last write of a pipeline whose first write has run";
-
-    /** Without that reply, a stock client resends both writes. */
+    /** A client without retries can therefore send exactly the commands that have no reply again. */
     @Test
-    @ExpectedFailure(REPLY_DESCRIPTION)
-    void drainAnswersAPipelineWhoseSenderPauses() throws Exception {
-        try (ServerFixture fixture = new ServerFixture(RespServerSettings.createDefault(), null, 1_500)) {
+    void drainAnswersEachWriteThatHasRunAndRunsNoLaterOne() throws Exception {
+        try (ServerFixture fixture = new ServerFixture(RespServerSettings.createDefault(), null, 20_000)) {
             fixture.publishReplyingGroup(RespValues.OK);
             Socket client = fixture.connectClient();
             BufferedReader replies = new BufferedReader(new InputStreamReader(client.getInputStream(), ISO_8859_1));
             client.getOutputStream().write("SET first 1\r\n".getBytes(ISO_8859_1));
             assertThat(replies.readLine()).isEqualTo("+OK");
+            FutureTask<Boolean> drain = new FutureTask<>(() -> fixture.server.drainConnections(Duration.ofSeconds(50)));
+            Thread.startVirtualThread(drain);
+            assertThat(replies.readLine()).isNull();
 
-            var _ = fixture.server.drainConnections(Duration.ofSeconds(30));
             client.getOutputStream().write("SET second 2\r\n".getBytes(ISO_8859_1));
 
-            assertThat(replies.readLine()).as(REPLY_DESCRIPTION).isNotNull();
+            assertThat(drain.get()).isTrue();
+            assertThat(fixture.answeredWriteCount).hasValue(1);
         }
     }
 }

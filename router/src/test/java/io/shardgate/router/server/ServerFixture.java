@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ final class ServerFixture implements AutoCloseable {
 
     final RespServer server;
     final AtomicInteger answeredWriteCount = new AtomicInteger();
+    volatile Duration replyDelay = Duration.ZERO;
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<Socket> clients = new ArrayList<>();
@@ -76,7 +78,12 @@ final class ServerFixture implements AutoCloseable {
             public void handleMessage(Peer sender, Message message) {
                 if (message instanceof DataRequest request) {
                     answeredWriteCount.addAndGet(request.requestId() == null ? 0 : 1);
-                    sender.sendMessage(new DataReply(request.callId(), reply, 1, false, RouterFixture.HINTS));
+                    DataReply answer = new DataReply(request.callId(), reply, 1, false, RouterFixture.HINTS);
+                    if (replyDelay.isZero()) {
+                        sender.sendMessage(answer);
+                    } else {
+                        node.scheduleTask(replyDelay.toNanos(), () -> sender.sendMessage(answer));
+                    }
                 } else if (message instanceof RouteRequest) {
                     // A node that has exceeded the silence timeout gets no read until it answers.
                     sender.sendMessage(new RouteReply(RouterFixture.CLUSTER_ID, createRoute(address.join())));

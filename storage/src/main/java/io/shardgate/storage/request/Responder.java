@@ -11,6 +11,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -68,7 +69,12 @@ final class Responder {
         return memoryLimit.reserveMemory(call);
     }
 
+    /** Refuses {@code call} if its router has not received the earlier replies. The resend of a write gets the stored reply. */
     void sendReply(StorageRequest call, byte[] reply, long sequence, boolean isDuplicate) {
+        if (reply.length > AdmissionLimits.BULK_BYTES && call.router.isNearlyFull()) {
+            sendRefusal(call, call.isWrite() ? RefusalReason.OUTCOME_UNKNOWN : RefusalReason.OVERLOADED);
+            return;
+        }
         releaseCall(call);
         ShardState shard = data.state().findShard(call.request.shardId());
         // The version of a kept write must not become a token that this node refuses.
