@@ -80,6 +80,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Online splits: implementation decisions](split-implementation.md)
 - [Balancer](balancer.md)
 - [Scaling to the fleet](fleet.md)
+- [Where the time goes at full size](time-at-full-size.md)
 - [Fleet simulation](fleet-simulation.md)
 - [The cost of a group's history](cost-of-history.md)
 - [Parallel copies](parallel-copies.md)
