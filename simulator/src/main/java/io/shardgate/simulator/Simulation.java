@@ -5,6 +5,7 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -17,15 +18,19 @@ import io.shardgate.simulator.fault.RandomBackup;
 import io.shardgate.simulator.fault.RandomBalancing;
 import io.shardgate.simulator.fault.RandomMoves;
 import io.shardgate.simulator.fault.RandomPools;
+import io.shardgate.simulator.fault.RandomUpgrade;
 import io.shardgate.simulator.recovery.RecoverySimulation;
 import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.workload.ErasedTags;
 import io.shardgate.simulator.workload.ExpiringKeys;
+import io.shardgate.simulator.workload.FeatureLoad;
 import io.shardgate.simulator.workload.Players;
 import io.shardgate.simulator.workload.StaleRouter;
 import io.shardgate.simulator.workload.TradeWorkload;
 import io.shardgate.simulator.workload.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -51,14 +56,48 @@ public final class Simulation {
             long fingerprint,
             SortedMap<String, Long> coverage) {}
 
-    private Simulation() {}
+    private final SimulationContext context;
+    private final SeededRandom random;
+    private final Features features;
+    private final SimulatedCluster cluster;
+    private final List<String> regions;
+    private final Checkers checkers;
+    private final Players players;
+    private final RandomUpgrade upgrade;
+    private final Optional<RandomBackup> backup;
+    private final List<FeatureLoad> featureLoads = new ArrayList<>();
+
+    private Simulation(SimulationContext context) {
+        this.context = context;
+        random = context.random();
+        features = Features.createRandom(random);
+        ClusterSettings settings = ClusterSettings.createRandom(random);
+        RandomPlacement placement = usesLedgers()
+                ? random.chooseElement(List.of(RandomPlacement.NONE, RandomPlacement.REGIONS))
+                : RandomPlacement.choosePlacement(random);
+        regions = placement.listRegions(settings.groupCount());
+        PoolSettings pools = PoolSettings.createRandom(random, settings.shardCount(), regions);
+        cluster = new SimulatedCluster(
+                context,
+                settings.withPlacement(placement.createSettings(random)).withPools(pools));
+        placement.assignLocations(cluster);
+        configureHosts();
+        context.writeTrace(
+                () -> features + " " + cluster.getSettings() + " recordLifetime=" + cluster.getRecordLifetime());
+        checkers = Checkers.attachTo(cluster);
+        cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));
+        players = new Players(cluster, random.nextInt(1, 4));
+        upgrade = new RandomUpgrade(cluster);
+        backup = features.hasBackup() ? Optional.of(new RandomBackup(cluster, checkers)) : Optional.empty();
+        createFeatureLoads();
+    }
 
     /** Runs {@code seed}. The trace, if {@code traceOutput} is not null, does not change the run. */
     public static Result runSeed(long seed, @Nullable Consumer<String> traceOutput) {
         SimulationContext context = new SimulationContext(seed, traceOutput);
         Throwable failure = null;
         try {
-            runPhases(context, seed);
+            new Simulation(context).runPhases();
         } catch (AssertionError | RuntimeException | StackOverflowError e) {
             failure = e;
         }
@@ -72,90 +111,96 @@ public final class Simulation {
                 context.coverage().getCounts());
     }
 
-    static boolean hasForcedRecoveries(long seed) {
-        return Math.floorMod(seed, 10) == 3;
+    /** Returns whether the seed needs clients whose checks hold although writes are lost or tokens are refused. */
+    private boolean usesLedgers() {
+        return features.hasForcedRecoveries() || features.hasDirectoryRestore();
     }
 
-    static boolean hasBackup(long seed) {
-        return Math.floorMod(seed, 3) == 1;
-    }
-
-    private static boolean hasThirdCopyBatching(long seed) {
-        return Math.floorMod(seed, 7) == 5;
-    }
-
-    static boolean hasTrades(long seed) {
-        return Math.floorMod(seed, 4) < 2;
-    }
-
-    private static void runPhases(SimulationContext context, long seed) {
-        SeededRandom random = context.random();
-        ClusterSettings settings = ClusterSettings.createRandom(random);
-        RandomPlacement placement = hasForcedRecoveries(seed)
-                ? random.chooseElement(List.of(RandomPlacement.NONE, RandomPlacement.REGIONS))
-                : RandomPlacement.choosePlacement(random);
-        List<String> regions = placement.listRegions(settings.groupCount());
-        PoolSettings pools = PoolSettings.createRandom(random, settings.shardCount(), regions);
-        SimulatedCluster cluster = new SimulatedCluster(
-                context,
-                settings.withPlacement(placement.createSettings(random)).withPools(pools));
-        placement.assignLocations(cluster);
+    private void configureHosts() {
         cluster.setRecordLifetime(random.chooseElement(List.of(RecordLifetime.values())));
-        context.writeTrace(() -> cluster.getSettings() + " recordLifetime=" + cluster.getRecordLifetime());
         if (random.nextBoolean(0.4)) {
             cluster.getRouters().getLast().setOrderedTimeout(random.nextLogUniform(100, 1_500));
         }
-        if (hasThirdCopyBatching(seed)) {
+        if (features.hasThirdCopyBatching()) {
             long intervalNanos = random.nextLogUniform(1, 30) * 1_000_000;
             cluster.listStorageHosts().forEach(host -> host.setThirdCopyIntervalNanos(intervalNanos));
             cluster.getRouters().getFirst().preferPrimaryReads();
         }
-        Checkers checkers = Checkers.attachTo(cluster);
-        cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));
-        Optional<RandomBackup> backup =
-                hasBackup(seed) ? Optional.of(new RandomBackup(cluster, checkers)) : Optional.empty();
-        backup.ifPresent(RandomBackup::scheduleSteps);
-        if (hasForcedRecoveries(seed)) {
-            RandomPools.scheduleCommands(cluster, regions);
-            RecoverySimulation recovery = new RecoverySimulation(cluster);
-            recovery.runPhases();
-            backup.ifPresent(RandomBackup::checkRecovery);
-            recovery.runRestore();
-            return;
+    }
+
+    private void createFeatureLoads() {
+        if (features.hasTrades()) {
+            featureLoads.add(new TradeWorkload(cluster, players));
         }
-        Players players = new Players(cluster, random.nextInt(1, 4));
+        if (features.hasExpiry()) {
+            featureLoads.add(new ExpiringKeys(cluster, players));
+        }
+        if (features.hasErasure()) {
+            featureLoads.add(new ErasedTags(cluster, players));
+        }
+        if (features.initialFormatLevel() < FormatLevels.TRANSACTIONS) {
+            players.acceptUpgradeErrors();
+        }
+    }
+
+    private void runPhases() {
+        if (usesLedgers()) {
+            runRecoveriesAndRestore();
+        } else {
+            runFaults();
+        }
+    }
+
+    private void createCluster() {
+        upgrade.createCluster(features.initialFormatLevel());
+        if (features.hasBalancer() && cluster.getSettings().groupCount() > 1) {
+            RandomBalancing.startBalancing(cluster);
+        } else if (usesLedgers() || random.nextBoolean(0.9)) {
+            cluster.waitUntilHealthy();
+        }
+        backup.ifPresent(RandomBackup::scheduleSteps);
+        RandomPools.scheduleCommands(cluster, regions);
+    }
+
+    private void runRecoveriesAndRestore() {
+        RecoverySimulation recovery = new RecoverySimulation(cluster, featureLoads);
+        createCluster();
+        upgrade.scheduleUpgrade(features.hasForcedRecoveries() ? 10 * SECOND : SECOND);
+        if (features.hasForcedRecoveries()) {
+            cluster.getNetwork().addObserver(players.getLosses());
+            checkers.shards().setLossTest(players.getLosses()::isSequenceLost);
+            recovery.runPhases();
+            players.getLosses().endLosses();
+        }
+        upgrade.waitUntilUpgraded();
+        backup.ifPresent(RandomBackup::checkRecovery);
+        // Most of these seeds would otherwise restore no traces of a forced recovery.
+        if (features.hasDirectoryRestore() || random.nextBoolean()) {
+            recovery.runRestore();
+        }
+    }
+
+    private void runFaults() {
         Workload workload = new Workload(cluster, players);
+        if (features.hasFullTokens()) {
+            workload.fillTokens();
+        }
         StaleRouter staleRouter = new StaleRouter(cluster, players, checkers.shards());
-        Optional<TradeWorkload> trades =
-                hasTrades(seed) ? Optional.of(new TradeWorkload(cluster, players)) : Optional.empty();
         IntConsumer burstStarter = shardId -> {
             workload.startBurst(shardId);
-            trades.ifPresent(TradeWorkload::startBurst);
+            featureLoads.forEach(FeatureLoad::startBurst);
         };
         FaultInjector faults = new FaultInjector(cluster, () -> burstStarter.accept(-1));
         RandomMoves moves = new RandomMoves(cluster, burstStarter);
-
-        cluster.createCluster();
-        if (Math.floorMod(seed, 10) == 7
-                && pools.initialPools().stream().allMatch(pool -> pool.region().isEmpty())
-                && settings.groupCount() > 1
-                && settings.shardCount() >= settings.groupCount()) {
-            RandomBalancing.startBalancing(cluster);
-        } else if (random.nextBoolean(0.9)) {
-            cluster.waitUntilHealthy();
-        }
+        createCluster();
 
         long durationNanos = random.nextLogUniform(2000 * MILLISECOND, 12 * SECOND);
         workload.startLoad(durationNanos / OPERATION_COUNT, OPERATION_COUNT);
-        ExpiringKeys expiringKeys = new ExpiringKeys(cluster, players);
-        if (Math.floorMod(seed, 2) == 0) {
-            expiringKeys.startLoad(durationNanos);
-        }
-        trades.ifPresent(load -> load.startLoad(3 * durationNanos / OPERATION_COUNT));
+        featureLoads.forEach(load -> load.startLoad(durationNanos));
         staleRouter.startProcess();
         faults.startInjection();
         moves.startMoves();
-        RandomPools.scheduleCommands(cluster, regions);
+        upgrade.scheduleUpgrade(durationNanos);
         context.scheduler().runFor(durationNanos);
 
         context.writeTrace(() -> "* recovery phase");
@@ -163,9 +208,9 @@ public final class Simulation {
         faults.recoverBlockedGroups();
         moves.stopMoves();
         workload.stopLoad();
-        expiringKeys.stopLoad();
-        trades.ifPresent(TradeWorkload::stopLoad);
+        featureLoads.forEach(FeatureLoad::stopLoad);
         staleRouter.killProcess();
+        upgrade.waitUntilUpgraded();
         cluster.waitUntilResolved(() -> cluster.getAdmin().hasRunningCommand()
                 ? Optional.of("an administrative command has not ended")
                 : Optional.empty());
@@ -173,8 +218,7 @@ public final class Simulation {
         RandomPools.waitUntilAdded(cluster);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
-        expiringKeys.checkFinalState();
-        trades.ifPresent(TradeWorkload::checkFinalState);
+        featureLoads.forEach(FeatureLoad::checkFinalState);
         ConvergenceChecker.waitUntilConverged(cluster);
         backup.ifPresent(RandomBackup::checkRecovery);
     }

@@ -23,8 +23,10 @@ import io.shardgate.simulator.runtime.NetworkObserver;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +67,16 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     private final Set<Download> downloads = new HashSet<>();
     private final Map<CallKey, Call> calls = new HashMap<>();
     private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>();
+    /** How often each cancellation has reached a node. */
+    private final Map<String, Integer> deliveryCountsByCancellation = new HashMap<>();
+
+    private BiPredicate<Integer, Long> lossTest = (_, _) -> false;
     private boolean hasChildren;
+
+    /** {@code lossTest} takes a shard ID and a sequence. If it accepts them, that write's request ID may run again. */
+    public void setLossTest(BiPredicate<Integer, Long> lossTest) {
+        this.lossTest = lossTest;
+    }
 
     /** Returns the highest sequence of the shard in any reply so far. */
     public long getShownSequence(int shardId) {
@@ -103,6 +114,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
             download.shardIds().forEach(shardId -> downloads.add(new Download(envelope.receiver(), shardId)));
         }
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
+            findCancelledId(request).ifPresent(id -> deliveryCountsByCancellation.merge(id, 1, Integer::sum));
             calls.put(
                     new CallKey(envelope.connectionId(), request.callId()),
                     new Call(
@@ -125,7 +137,9 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
             byte[] requestId = call.request().requestId();
             if (requestId == null) {
                 checkRead(host, call, reply);
-            } else if (!isRequestIdRefusal(reply.reply()) && !isLateCancellation(call.request(), reply)) {
+            } else if (!isRequestIdRefusal(reply.reply())
+                    && !isUpgradeRefusal(reply.reply())
+                    && !isLateCancellation(call.request(), reply)) {
                 checkWrite(host, history, new String(requestId, ISO_8859_1), call.request(), reply);
             }
             history.shownSequence = Math.max(history.shownSequence, reply.sequence());
@@ -152,10 +166,23 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         return call;
     }
 
-    /** The cancellation of an ID that has run logs nothing, and replies the node's current sequence. */
-    private static boolean isLateCancellation(DataRequest request, DataReply reply) {
+    /** The cancellation of an ID that has run, or that is cancelled already, logs nothing, and replies the node's current sequence. */
+    private boolean isLateCancellation(DataRequest request, DataReply reply) {
+        return findCancelledId(request)
+                .filter(id -> deliveryCountsByCancellation.getOrDefault(id, 0) > 1
+                        || new String(reply.reply(), ISO_8859_1).equals(":0\r\n"))
+                .isPresent();
+    }
+
+    private static Optional<String> findCancelledId(DataRequest request) {
         return CommandTable.findType(request.arguments()[0]) == CommandType.CANCELREQUEST
-                && new String(reply.reply(), ISO_8859_1).equals(":0\r\n");
+                ? Optional.of(new String(request.arguments()[2], ISO_8859_1))
+                : Optional.empty();
+    }
+
+    /** It logs nothing either, and leaves the request ID unused. */
+    private static boolean isUpgradeRefusal(byte[] reply) {
+        return reply[0] == '-' && new String(reply, ISO_8859_1).contains("needs format level");
     }
 
     private static boolean isRequestIdRefusal(byte[] reply) {
@@ -163,12 +190,12 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
                 && (new String(reply, ISO_8859_1).startsWith("-REQID") || RequestIds.findTimeRefusal(reply) != null);
     }
 
-    /** Of the commands of two-phase commit, only a decision uses its request ID. The others are idempotent by their attempt ID. */
+    /** Of the commands of two-phase commit, only a decision uses its request ID. The others are idempotent by their attempt ID, and a cancellation by the cancelled ID. */
     private static boolean usesRequestId(DataRequest request, DataReply reply) {
         CommandType type = CommandTable.findType(request.arguments()[0]);
         return type == CommandType.TXNDECIDE
                 ? !CommitCommands.isRetryError(reply.reply())
-                : type == null || !CommitCommands.isCommitCommand(type);
+                : type == null || !(CommitCommands.isCommitCommand(type) || type == CommandType.CANCELREQUEST);
     }
 
     private static void checkRead(StorageHost host, Call call, DataReply reply) {
@@ -198,9 +225,11 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         Long firstSequence = usesRequestId(request, reply)
                 ? getHistory(ShardIds.getRootId(request.shardId()))
                         .sequencesByRequestId
-                        .putIfAbsent(requestId, reply.sequence())
+                        .put(requestId, reply.sequence())
                 : null;
-        if (firstSequence != null && firstSequence != reply.sequence()) {
+        if (firstSequence != null
+                && firstSequence != reply.sequence()
+                && !lossTest.test(request.shardId(), firstSequence)) {
             throw createViolation("AtMostOnceWrite", host + " had sequence=" + firstSequence + " and", request, reply);
         }
         if (reply.isDuplicate()) {

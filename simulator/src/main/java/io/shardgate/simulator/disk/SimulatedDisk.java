@@ -257,13 +257,17 @@ public final class SimulatedDisk implements Disk {
 
     /** Returns the stored rows of {@code table} in all open stores, without the discarded ones. */
     public List<byte[]> listRows(byte table) {
-        List<byte[]> values = new ArrayList<>();
+        return listRowsWithKeys(table).stream().map(Map.Entry::getValue).toList();
+    }
+
+    public List<Map.Entry<byte[], byte[]>> listRowsWithKeys(byte table) {
+        List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
         for (SimulatedShardStore store : openStores.values()) {
             Rows rows = new Rows(store.getRows());
             rows.purgeDiscardedRows();
-            rows.scanRows(RowTables.createStartKey(table), RowTables.createEndKey(table), (_, row) -> values.add(row));
+            entries.addAll(rows.listRows(RowTables.createStartKey(table), RowTables.createEndKey(table)));
         }
-        return values;
+        return entries;
     }
 
     public int getCheckpointCount() {

@@ -16,14 +16,20 @@ public final class RandomBalancing {
 
     private RandomBalancing() {}
 
-    /** Empties a group, runs until the balancer is about to refill it, and schedules pins and dry runs. */
+    /**
+     * Empties a group unless a region may need it, runs until the balancer is about to refill it, and schedules pins, dry runs and
+     * rebalances. With fewer shards than groups, the balancer also splits.
+     */
     public static void startBalancing(SimulatedCluster cluster) {
         SimulationContext context = cluster.getContext();
         SeededRandom random = context.random();
         AdminHost admin = cluster.getAdmin();
         cluster.waitUntilHealthy();
-        cluster.runCommand(new AdminCommand.DrainGroup(0), AdminResult.Done.class);
-        cluster.runCommand(new AdminCommand.CancelDrain(0), AdminResult.Done.class);
+        if (cluster.getSettings().pools().initialPools().stream()
+                .allMatch(pool -> pool.region().isEmpty())) {
+            cluster.runCommand(new AdminCommand.DrainGroup(0), AdminResult.Done.class);
+            cluster.runCommand(new AdminCommand.CancelDrain(0), AdminResult.Done.class);
+        }
         context.scheduler().runFor(20 * SECOND);
         cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
         for (int index = 0; index < COMMAND_COUNT; index++) {
@@ -31,7 +37,8 @@ public final class RandomBalancing {
             AdminCommand command = random.chooseElement(List.of(
                     new AdminCommand.PinShard(shardId),
                     new AdminCommand.UnpinShard(shardId),
-                    new AdminCommand.PreviewBalancer()));
+                    new AdminCommand.PreviewBalancer(),
+                    new AdminCommand.RebalanceGroups()));
             context.scheduler()
                     .scheduleAction(
                             random.nextLong(4 * SECOND),

@@ -29,6 +29,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.workload.FeatureLoad;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.Handoff;
@@ -66,6 +67,7 @@ public final class RecoverySimulation {
     private final SeededRandom random;
     private final SimulatedCluster cluster;
     private final LedgerWorkload workload;
+    private final List<FeatureLoad> featureLoads;
     /** A group loses only one disk, and single stores on the other two. */
     private final boolean losesStores;
 
@@ -73,7 +75,8 @@ public final class RecoverySimulation {
     private final RecoveryOutcomes outcomes = new RecoveryOutcomes();
     private final Map<StorageHost, DiskImage> oldImagesByHost = new HashMap<>();
 
-    public RecoverySimulation(SimulatedCluster cluster) {
+    public RecoverySimulation(SimulatedCluster cluster, List<FeatureLoad> featureLoads) {
+        this.featureLoads = featureLoads;
         this.context = cluster.getContext();
         this.random = context.random();
         this.cluster = cluster;
@@ -85,9 +88,8 @@ public final class RecoverySimulation {
         cluster.addDiskObserver(outcomes);
     }
 
+    /** The cluster must be healthy. */
     public void runPhases() {
-        cluster.createCluster();
-        cluster.waitUntilHealthy();
         workload.startLoad();
         for (int roundCount = random.nextInt(1, 4); roundCount > 0; roundCount--) {
             runRound();
@@ -102,9 +104,9 @@ public final class RecoverySimulation {
         ConvergenceChecker.waitUntilConverged(cluster);
     }
 
-    /** Follows {@link #runPhases}, so that the backup has the traces of forced recoveries. */
+    /** If it follows {@link #runPhases}, the copied directories have the traces of forced recoveries. */
     public void runRestore() {
-        new RestoreSimulation(cluster).runPhases(workload);
+        new RestoreSimulation(cluster).runPhases(workload, featureLoads);
     }
 
     private void runRound() {
@@ -130,8 +132,10 @@ public final class RecoverySimulation {
                 lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));
         recoverGroups(survivors.stream().map(StorageHost::getGroupId).toList(), absentHosts);
         workload.checkHistory();
+        featureLoads.forEach(FeatureLoad::stopLoad);
         absentHosts.forEach(host -> restartAbsentHost(host, lossDetectorsByShardId));
         cluster.waitUntilHealthy();
+        featureLoads.forEach(FeatureLoad::checkFinalState);
     }
 
     /** Chooses one member each of one or two groups. */
@@ -146,6 +150,7 @@ public final class RecoverySimulation {
     /** Returns the member, if any, that is stopped with its disk intact. */
     private List<StorageHost> runUntilDisksAreLost(List<StorageHost> survivors) {
         workload.setRemainingWriteCount(150);
+        featureLoads.forEach(load -> load.startLoad(random.nextLogUniform(2 * SECOND, 10 * SECOND)));
         RandomMoves moves = new RandomMoves(cluster, workload::startBurst);
         moves.startMoves();
         FaultInjector faults = startFaults(List.of());
@@ -159,6 +164,7 @@ public final class RecoverySimulation {
         List<Fault> partitions = survivors.stream().map(this::partitionSurvivor).toList();
         context.scheduler().runFor(random.nextBoolean() ? 0 : random.nextLong(3 * SECOND));
         workload.watchLedgers();
+        featureLoads.forEach(FeatureLoad::startBurst);
         runUntilMoveStep(cluster);
 
         List<StorageHost> absentHosts = new ArrayList<>();

@@ -15,6 +15,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.workload.FeatureLoad;
 import java.util.List;
 import java.util.Map;
 
@@ -33,23 +34,26 @@ final class RestoreSimulation {
         this.random = context.random();
     }
 
-    void runPhases(LedgerWorkload workload) {
+    void runPhases(LedgerWorkload workload, List<FeatureLoad> featureLoads) {
         List<Host> hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
         RandomMoves moves = new RandomMoves(cluster, workload::startBurst);
         workload.setRemainingWriteCount(150);
         workload.resumeLoad();
+        featureLoads.forEach(load -> load.startLoad(2 * SECOND));
         moves.startMoves();
         StorageHost laggingHost = random.chooseElement(cluster.listStorageHosts());
         context.scheduler().runFor(random.nextLong(SECOND));
         Fault lag = cluster.getNetwork()
                 .dropMessages(
                         envelope -> envelope.receiver().equals(laggingHost) && envelope.message() instanceof Append);
+        featureLoads.forEach(FeatureLoad::startBurst);
         RecoverySimulation.runUntilMoveStep(cluster);
         hosts.forEach(Host::killProcess);
         cluster.listStorageHosts().forEach(Host::cutPower);
         lag.endFault();
         moves.stopMoves();
         workload.stopLoad();
+        featureLoads.forEach(FeatureLoad::stopLoad);
         context.scheduler().runFor(SECOND);
 
         // A move that resumes in the restored cluster can start further writes.
@@ -67,6 +71,8 @@ final class RestoreSimulation {
         workload.replaceTokens(originalWriteCount);
         workload.writeEveryLedger();
         workload.checkHistory();
+        cluster.waitUntilHealthy();
+        featureLoads.forEach(FeatureLoad::checkFinalState);
         ConvergenceChecker.waitUntilConverged(cluster);
     }
 

@@ -2,6 +2,7 @@ package io.shardgate.simulator.workload;
 
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.SimulationContext;
 import io.shardgate.simulator.workload.Player.Outcome;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,6 +54,12 @@ final class Commands {
         write.player.checkAppliedOnce(
                 write, reply.getElement(1).getElements().getLast().getText());
         return Outcome.APPLIED;
+    }
+
+    static void countReply(SimulationContext context, String name, Reply reply) {
+        context.coverage()
+                .countEvent("client." + name
+                        + (reply.isError() ? "." + reply.getText().split(" ", 2)[0] : ""));
     }
 
     /** Returns the outcome that an error states. Only a fault's errors are allowed. */

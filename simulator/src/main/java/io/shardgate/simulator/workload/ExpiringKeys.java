@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * Creates keys with deadlines, and reads and extends them from concurrent sessions. No key is created twice, so a key must never return once it
  * was seen absent. While at most one clock has been wrong, it must also last until its deadline.
  */
-public final class ExpiringKeys {
+public final class ExpiringKeys implements FeatureLoad {
     private static final int KEY_COUNT = 8;
     private static final int SESSIONS_PER_KEY = 2;
     private static final int MAX_STEPS_PER_SESSION = 10;
@@ -42,18 +42,22 @@ public final class ExpiringKeys {
         random = cluster.getContext().random();
     }
 
+    @Override
     public void startLoad(long durationNanos) {
+        isStopped = false;
         for (int index = 0; index < KEY_COUNT; index++) {
-            keys.add(new ExpiringKey(random.chooseElement(players.getAllPlayers()).hashTag + ":lease" + index));
+            keys.add(new ExpiringKey(random.chooseElement(players.getAllPlayers())));
             scheduler.scheduleAction(random.nextLong(durationNanos), keys.getLast()::createKey);
         }
     }
 
+    @Override
     public void stopLoad() {
         isStopped = true;
     }
 
     /** Waits until the sweep has deleted every key. A scan deletes none. A wrong clock may have postponed a deadline. */
+    @Override
     public void checkFinalState() {
         if (countWrongClocks() > 0) {
             return;
@@ -71,8 +75,8 @@ public final class ExpiringKeys {
     private void sendCommand(String command, Consumer<Reply> callback) {
         RouterConnection.sendSingleCommand(
                 random.chooseElement(cluster.getRouters()), List.of(command.split(" ", -1)), reply -> {
-                    if (reply.isError()) {
-                        Commands.checkError(reply);
+                    if (reply.isError() && !reply.hasErrorPrefix("BADTOKEN")) {
+                        players.checkFeatureError(reply);
                     }
                     callback.accept(reply);
                 });
@@ -83,17 +87,24 @@ public final class ExpiringKeys {
     }
 
     private final class ExpiringKey {
+        private final Player player;
         private final String key;
+        private long creationNanos;
         private final long lifetimeMillis = random.nextLogUniform(5, 1_500);
         private long minDeadlineNanos;
         private long firstAbsenceNanos = Long.MAX_VALUE;
 
-        ExpiringKey(String key) {
-            this.key = key;
+        ExpiringKey(Player player) {
+            this.player = player;
+            key = player.hashTag + ":lease" + keys.size();
         }
 
         void createKey() {
-            minDeadlineNanos = scheduler.getNowNanos() + lifetimeMillis * MILLISECOND;
+            if (isStopped) {
+                return;
+            }
+            creationNanos = scheduler.getNowNanos();
+            minDeadlineNanos = creationNanos + lifetimeMillis * MILLISECOND;
             String command = random.nextBoolean()
                     ? " SET " + key + " value PX " + lifetimeMillis
                     : " TXN 4 HSET " + key + " field value 3 PEXPIRE " + key + " " + lifetimeMillis;
@@ -133,7 +144,10 @@ public final class ExpiringKeys {
                     hasSeenAbsence || ((step.isWrite() || step == Step.FRESH_READ) && firstAbsenceNanos < startNanos);
             String command = (step.isWrite() ? createRequestOption() + " " : "") + step.template.replace("@", key);
             sendCommand("SESSION " + token + " " + command, reply -> {
-                if (reply.isError()) {
+                boolean mayBeLost = players.getLosses().hasLossSince(player, creationNanos);
+                if (reply.hasErrorPrefix("BADTOKEN") && !mayBeLost) {
+                    throw new InvariantViolation("KeptTokenIsAccepted", command + " got " + reply);
+                } else if (reply.isError()) {
                     scheduleStep(token, hasSeenAbsence, remainingCount);
                     return;
                 }
@@ -148,7 +162,7 @@ public final class ExpiringKeys {
                 } else if (step == Step.EXTENSION) {
                     minDeadlineNanos = Math.max(minDeadlineNanos, startNanos + Step.EXTENSION_MILLIS * MILLISECOND);
                 }
-                if (firstAbsenceNanos < minDeadlineNanos - ROUNDING_NANOS && countWrongClocks() <= 1) {
+                if (firstAbsenceNanos < minDeadlineNanos - ROUNDING_NANOS && !mayBeLost && countWrongClocks() <= 1) {
                     throw new InvariantViolation(
                             "NoEarlyExpiry",
                             "key=" + key + " has firstAbsenceNanos=" + firstAbsenceNanos + " and minDeadlineNanos="

@@ -33,7 +33,7 @@ public final class Player {
     final String inventoryKey;
     final String bagKey;
     final String savedGameKey;
-    private final PoolTable.Pool pool;
+    final PoolTable.Pool pool;
     private final int slot;
     private final List<Write> writes = new ArrayList<>();
 

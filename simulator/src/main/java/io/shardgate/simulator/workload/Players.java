@@ -7,6 +7,7 @@ import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
@@ -20,19 +21,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The players of a simulation: the same number in each shard. */
 public final class Players {
-    private final SimulationContext context;
+    private static final int FIRST_EXTRA_NUMBER = 1_000_000;
+
+    final SimulationContext context;
+    private final AcceptedLosses losses;
     private final long retentionMillis;
     private final List<List<Player>> playersByShardId = new ArrayList<>();
     private final List<Player> allPlayers = new CopyOnWriteArrayList<>();
+    private final List<Player> extraPlayers = new ArrayList<>();
     private final int playersPerShard;
     private final Set<Integer> loggedSplitShardIds = new HashSet<>();
     private int poolCount;
 
+    private boolean areUpgradeErrorsAccepted;
+
     public Players(SimulatedCluster cluster, int playersPerShard) {
         context = cluster.getContext();
+        losses = new AcceptedLosses(context.scheduler());
         retentionMillis = cluster.getSettings().limits().requestIdRetentionMillis();
         this.playersPerShard = playersPerShard;
         addPool(PoolTable.DEFAULT_POOL_NAME, cluster.getSettings().getDefaultShardCount());
@@ -67,6 +76,46 @@ public final class Players {
         }
     }
 
+    public AcceptedLosses getLosses() {
+        return losses;
+    }
+
+    /** Call it if the cluster starts at a format level without trades, expiry and erasure. */
+    public void acceptUpgradeErrors() {
+        areUpgradeErrorsAccepted = true;
+    }
+
+    /** Like {@link Commands#checkError}, for a command of a {@link FeatureLoad}. */
+    Player.Outcome checkFeatureError(Reply reply) {
+        return areUpgradeErrorsAccepted && reply.getText().contains("'shardgate cluster upgrade'")
+                ? Player.Outcome.NOT_APPLIED
+                : Commands.checkError(reply);
+    }
+
+    /** Returns a player with a new hash tag, whom {@link #getAllPlayers} omits. */
+    Player createExtraPlayer() {
+        extraPlayers.add(new Player(
+                FIRST_EXTRA_NUMBER + extraPlayers.size(), context.random().chooseElement(allPlayers).pool));
+        return extraPlayers.getLast();
+    }
+
+    Player findOwner(byte[] key) {
+        String text = new String(key, StandardCharsets.US_ASCII);
+        return Stream.concat(allPlayers.stream(), extraPlayers.stream())
+                .filter(player -> text.startsWith(player.hashTag))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    String generateExpiringId() {
+        return new String(RequestIds.generateUuidV7(getWallClockMillis(), context.random()), StandardCharsets.US_ASCII);
+    }
+
+    /** Returns the wall clock time after which a request ID that is generated now may be refused. */
+    long computeExpiryMillis() {
+        return getWallClockMillis() + retentionMillis;
+    }
+
     public List<Player> getAllPlayers() {
         return allPlayers;
     }
@@ -79,11 +128,8 @@ public final class Players {
     /** Creates a write whose request ID is a UUIDv7 if {@code canExpire} is set, and otherwise permanent. */
     public SessionWrite createWrite(Player player, Write.Kind kind, int amount, boolean canExpire) {
         Write write = player.createWrite(kind, amount);
-        long nowMillis = getWallClockMillis();
-        String requestId = canExpire
-                ? new String(RequestIds.generateUuidV7(nowMillis, context.random()), StandardCharsets.US_ASCII)
-                : player.hashTag + write.number;
-        long expiryMillis = canExpire ? nowMillis + retentionMillis : Long.MAX_VALUE;
+        String requestId = canExpire ? generateExpiringId() : player.hashTag + write.number;
+        long expiryMillis = canExpire ? computeExpiryMillis() : Long.MAX_VALUE;
         return new SessionWrite(write, requestId, expiryMillis, copyConfirmedWrites(player.shardId));
     }
 

@@ -4,10 +4,12 @@ import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.Slots;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.workload.Player.Outcome;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,6 +23,9 @@ import java.util.function.Consumer;
 public final class Session {
     /** {@code requestId} is empty for a read or a cancellation. */
     private record Request(Player player, boolean isFresh, String requestId, List<String> command) {}
+
+    private static final int FIRST_UNUSED_SHARD_ID = 1_000;
+    private static final int MAX_FILLER_TEXT_LENGTH = 15;
 
     private final Players players;
     /** Has an entry for each player of each shard that the session has used. */
@@ -46,6 +51,24 @@ public final class Session {
     /** Makes CALL keep one entry for all descendants of a root shard. */
     void setReleasedClient(boolean isReleasedClient) {
         this.isReleasedClient = isReleasedClient;
+    }
+
+    /**
+     * Adds the entries that a use of many further shards would, until at most a few bytes are free. Each later growth of the token then
+     * evicts its oldest entries, which are those of the real shards.
+     */
+    void fillToken(SeededRandom random) {
+        if (token.equals(SessionToken.NEW)) {
+            return;
+        }
+        SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
+        int minLength =
+                SessionToken.MAX_TEXT_LENGTH - random.nextInt(MAX_FILLER_TEXT_LENGTH, 3 * MAX_FILLER_TEXT_LENGTH);
+        while (entries.toString().length() < minLength) {
+            int shardId = random.nextInt(FIRST_UNUSED_SHARD_ID, Slots.SLOT_COUNT);
+            entries = entries.raiseEntry(shardId, random.nextBoolean(0.8) ? FoldedSequences.foldSequence(1) : 1);
+        }
+        token = entries.toString();
     }
 
     public Session createCopy() {
@@ -223,8 +246,22 @@ public final class Session {
         if (reply.isError()) {
             return reply;
         }
+        String sentToken = token;
         token = reply.getElement(0).getText();
+        if (sentToken.length() > SessionToken.MAX_TEXT_LENGTH / 2) {
+            countEvictions(sentToken);
+        }
         return reply.getElement(1);
+    }
+
+    private void countEvictions(String formerToken) {
+        SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
+        SessionToken.parseToken(formerToken.getBytes(StandardCharsets.US_ASCII)).visitEntries((shardId, _) -> {
+            if (ShardIds.getRootId(shardId) < FIRST_UNUSED_SHARD_ID
+                    && entries.getSequence(shardId) == SessionToken.NO_SEQUENCE) {
+                players.context.coverage().countEvent("client.evictedEntry");
+            }
+        });
     }
 
     /** Sends the shard's entry in place of the token, and raises it by the reply, as the client library does. */

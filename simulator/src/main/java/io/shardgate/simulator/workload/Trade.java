@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * creates a gift key for the first payee, and may delete one of the payer's.
  */
 final class Trade {
+    static final String WALLET_SUFFIX = ":wallet";
     static final String GOLD = "gold";
     static final int MIN_GOLD = -150;
 
@@ -23,13 +24,23 @@ final class Trade {
     /** Empty for a plain write. */
     final String requestId;
 
+    final long startNanos;
+
     /** The attempts that have not been refused. */
     int openAttemptCount;
 
     @Nullable
     Reply firstReply;
 
-    Trade(int number, Player payer, List<Player> payees, int amount, @Nullable Trade deletedGift, String requestId) {
+    Trade(
+            int number,
+            Player payer,
+            List<Player> payees,
+            int amount,
+            @Nullable Trade deletedGift,
+            String requestId,
+            long startNanos) {
+        this.startNanos = startNanos;
         this.number = number;
         this.payer = payer;
         this.payees = payees;
@@ -39,11 +50,19 @@ final class Trade {
     }
 
     static String getWalletKey(Player trader) {
-        return trader.hashTag + ":wallet";
+        return trader.hashTag + WALLET_SUFFIX;
     }
 
     String getGiftKey() {
         return payees.getFirst().hashTag + ":gift" + number;
+    }
+
+    Player getHome() {
+        return number % 2 == 0 ? payees.getFirst() : payer;
+    }
+
+    List<Player> listTraders() {
+        return Stream.concat(Stream.of(payer), payees.stream()).toList();
     }
 
     boolean hasTrader(Player trader) {
@@ -64,7 +83,7 @@ final class Trade {
         steps.add(List.of(
                 "REQUIRE", getWalletKey(payer), GOLD, "GE", Integer.toString(MIN_GOLD - computeGoldChange(payer))));
         steps.add(number % 2, List.of("SET", getGiftKey(), "gift"));
-        for (Player trader : Stream.concat(Stream.of(payer), payees.stream()).toList()) {
+        for (Player trader : listTraders()) {
             steps.add(List.of("HINCRBY", getWalletKey(trader), GOLD, Integer.toString(computeGoldChange(trader))));
             steps.add(List.of("HINCRBY", getWalletKey(trader), Integer.toString(number), "1"));
         }

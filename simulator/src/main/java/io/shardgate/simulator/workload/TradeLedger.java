@@ -8,12 +8,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** All trades of a simulation. It checks that each takes effect at most once, on all of its wallets or on none (P4, P7). */
+/**
+ * All trades of a simulation. It checks that each takes effect at most once, on all of its wallets or on none (P4, P7). A trade that
+ * precedes an {@linkplain AcceptedLosses accepted loss} on one of its shards is left to {@link HalfTradeChecker}.
+ */
 final class TradeLedger {
     final List<Trade> trades = new ArrayList<>();
 
     /** The trades that any client has seen. */
     private final BitSet confirmedTrades = new BitSet();
+
+    private final Players players;
+
+    TradeLedger(Players players) {
+        this.players = players;
+    }
+
+    boolean mayHaveLostPart(Trade trade) {
+        return trade.listTraders().stream()
+                .anyMatch(trader -> players.getLosses().hasLossSince(trader, trade.startNanos));
+    }
+
+    /** A home that has lost the request ID executes a retry as a new trade. */
+    boolean mayHaveLostHome(Trade trade) {
+        return players.getLosses().hasLossSince(trade.getHome(), trade.startNanos);
+    }
 
     BitSet copyConfirmedTrades() {
         return (BitSet) confirmedTrades.clone();
@@ -22,9 +41,9 @@ final class TradeLedger {
     /** Checks the reply to one attempt of {@code trade}, and returns whether the trade is applied. */
     boolean checkReply(Trade trade, Reply reply) {
         if (reply.isError() && !reply.hasErrorPrefix("REQIDEXPIRED")) {
-            trade.openAttemptCount -= Commands.checkError(reply) == Player.Outcome.NOT_APPLIED ? 1 : 0;
+            trade.openAttemptCount -= players.checkFeatureError(reply) == Player.Outcome.NOT_APPLIED ? 1 : 0;
         } else if (!reply.isError()) {
-            if (trade.firstReply != null && !trade.firstReply.equals(reply)) {
+            if (trade.firstReply != null && !trade.firstReply.equals(reply) && !mayHaveLostHome(trade)) {
                 throw new InvariantViolation(
                         "SameTradeReply", trade + " got " + trade.firstReply + " and then " + reply);
             }
@@ -66,7 +85,7 @@ final class TradeLedger {
             boolean isStale = isListed
                     ? deletions.stream().anyMatch(trade -> requiredTrades.get(trade.number))
                     : gift.payees.getFirst().equals(trader) && requiredTrades.get(gift.number) && deletions.isEmpty();
-            if (isStale) {
+            if (isStale && !mayHaveLostPart(gift) && deletions.stream().noneMatch(this::mayHaveLostPart)) {
                 throw new InvariantViolation(
                         "NoReadBeforeSeenTrade", "a scan has isListed=" + isListed + " for the gift of " + gift);
             } else if (isListed) {
@@ -80,8 +99,22 @@ final class TradeLedger {
 
     void checkIncluded(Player trader, Set<String> walletFields, BitSet expectedTrades, String invariant) {
         expectedTrades.stream().mapToObj(trades::get).forEach(trade -> {
-            if (trade.hasTrader(trader) && !walletFields.contains(Integer.toString(trade.number))) {
+            if (trade.hasTrader(trader)
+                    && !walletFields.contains(Integer.toString(trade.number))
+                    && !mayHaveLostPart(trade)) {
                 throw new InvariantViolation(invariant, Trade.getWalletKey(trader) + " lacks " + trade);
+            }
+        });
+    }
+
+    /** A shard that has lost its part of a session's own trade must refuse that session. A participant may follow a home that has lost its part. */
+    void checkOwnTrades(Player trader, Set<String> walletFields, BitSet ownTrades) {
+        ownTrades.stream().mapToObj(trades::get).forEach(trade -> {
+            if (trade.hasTrader(trader)
+                    && !walletFields.contains(Integer.toString(trade.number))
+                    && (trader.equals(trade.getHome()) || !mayHaveLostHome(trade))) {
+                throw new InvariantViolation(
+                        "LostTokenIsRefused", Trade.getWalletKey(trader) + " lacks the session's " + trade);
             }
         });
     }
@@ -94,12 +127,12 @@ final class TradeLedger {
             if (!field.getKey().equals(Trade.GOLD)) {
                 Trade trade = trades.get(Integer.parseInt(field.getKey()));
                 checkMayBeApplied(trade);
-                if (!field.getValue().equals("1")) {
+                if (!field.getValue().equals("1") && (trader.equals(trade.getHome()) || !mayHaveLostHome(trade))) {
                     throw new InvariantViolation(
                             "AtMostOnceTrade", trader + " has count=" + field.getValue() + " of " + trade);
                 }
                 seenTrades.set(trade.number);
-                expectedGold += trade.computeGoldChange(trader);
+                expectedGold += Long.parseLong(field.getValue()) * trade.computeGoldChange(trader);
             }
         }
         if (Long.parseLong(wallet.getOrDefault(Trade.GOLD, "0")) != expectedGold || expectedGold < Trade.MIN_GOLD) {
@@ -109,8 +142,8 @@ final class TradeLedger {
         return seenTrades;
     }
 
-    private static void checkMayBeApplied(Trade trade) {
-        if (trade.openAttemptCount == 0 || trade.hasFailedGuard()) {
+    private void checkMayBeApplied(Trade trade) {
+        if (trade.openAttemptCount == 0 || (trade.hasFailedGuard() && !mayHaveLostHome(trade))) {
             throw new InvariantViolation(
                     "RefusedTradeNotApplied", trade + " took effect, and has the reply " + trade.firstReply);
         }

@@ -16,16 +16,35 @@ import java.util.function.Consumer;
 /** A token, and the trades that every read with it must reflect on all shards (P7). It runs one request at a time. */
 final class TradeSession {
     final BitSet seenTrades = new BitSet();
+
+    /** The trades whose reply has given this session an entry of each of their shards. */
+    final BitSet ownTrades = new BitSet();
+
     private final SeededRandom random;
+    private final boolean usesCalls;
     private String token = SessionToken.NEW;
 
-    TradeSession(SeededRandom random) {
+    /** This class's {@code CALL} carries one entry and records no participants, so it cannot detect every forced recovery. */
+    TradeSession(SeededRandom random, boolean usesCalls) {
         this.random = random;
+        this.usesCalls = usesCalls;
+    }
+
+    boolean usesCalls() {
+        return usesCalls;
+    }
+
+    /** Merges this session's token with that of a branch which has used no shard. */
+    void mergeEmptyBranch(RouterHost router, Runnable callback) {
+        RouterConnection.sendSingleCommand(router, List.of("TOKENMERGE", token, SessionToken.NEW), reply -> {
+            token = reply.isError() ? token : reply.getText();
+            callback.run();
+        });
     }
 
     /** {@code requestId} is empty for a read, and {@code home} has the command's first key. */
     void sendCommand(RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
-        if (!token.equals(SessionToken.NEW) && random.nextBoolean(0.3)) {
+        if (usesCalls && !token.equals(SessionToken.NEW) && random.nextBoolean(0.3)) {
             sendCall(router, home, requestId, command, callback);
             return;
         }

@@ -1,15 +1,16 @@
 package io.shardgate.simulator.workload;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.row.RowTables;
-import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
@@ -21,12 +22,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** An open loop of checked trades between the players, and of reads of their wallets and gifts. */
-public final class TradeWorkload {
+public final class TradeWorkload implements FeatureLoad {
+    private static final int OPERATION_COUNT = 66;
     private static final int MAX_RUNNING_COUNT = 20;
     private static final int MAX_TRADER_COUNT = 6;
 
@@ -34,10 +36,15 @@ public final class TradeWorkload {
     private final SimulationContext context;
     private final SeededRandom random;
     private final Players players;
-    private final TradeLedger ledger = new TradeLedger();
+    private final TradeLedger ledger;
+    private final HalfTradeChecker halfTrades;
+
+    /** For each value of a note, the trades that were confirmed before its write began. */
+    private final List<BitSet> earlierTradesByNote = new ArrayList<>();
+
     private final List<TradeSession> idleSessions = new ArrayList<>();
     private int runningCount;
-    private int remainingBurstCount = 15;
+    private int remainingBurstCount;
     private boolean isStopped;
 
     public TradeWorkload(SimulatedCluster cluster, Players players) {
@@ -45,19 +52,24 @@ public final class TradeWorkload {
         this.players = players;
         context = cluster.getContext();
         random = context.random();
+        ledger = new TradeLedger(players);
+        halfTrades = new HalfTradeChecker(cluster, ledger);
+        cluster.getNetwork().addObserver(halfTrades);
         new TradePointChecker(cluster, players, ledger).attachToArchive();
     }
 
-    public void startLoad(long meanIntervalNanos) {
-        if (!isStopped) {
-            context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> {
-                startOperation();
-                startLoad(meanIntervalNanos);
-            });
+    /** A restore may have made the former tokens invalid. */
+    @Override
+    public void startLoad(long durationNanos) {
+        isStopped = false;
+        remainingBurstCount = 15;
+        idleSessions.clear();
+        for (int count = 0; count < OPERATION_COUNT; count++) {
+            context.scheduler().scheduleAction(random.nextLong(durationNanos), this::startOperation);
         }
     }
 
-    /** Starts several operations soon, so that they conflict. */
+    @Override
     public void startBurst() {
         if (remainingBurstCount-- > 0) {
             long durationNanos = random.nextLogUniform(Durations.MILLISECOND, 100 * Durations.MILLISECOND);
@@ -67,35 +79,81 @@ public final class TradeWorkload {
         }
     }
 
+    @Override
     public void stopLoad() {
         isStopped = true;
     }
 
-    /** Every intent and decision must disappear without a client's help. The wallets must then have every confirmed trade, and no half one. */
+    /**
+     * Every intent and decision must disappear without a client's help, except a decision whose participant has lost its intent. The wallets
+     * must then have every confirmed trade, and no half one that is not listed.
+     */
+    @Override
     public void checkFinalState() {
-        cluster.waitUntilResolved(() -> runningCount == 0
-                ? Optional.empty()
-                : Optional.of(runningCount + " trades or their reads have no reply"));
-        // After a forced recovery, the decision of a possibly lost intent stays for the operator.
-        cluster.waitUntilResolved(() -> findUnresolvedTransaction(cluster)
-                .filter(_ -> context.coverage().getCount("shardgate_router_incomplete_transactions_total") == 0));
+        waitForOperations();
+        cluster.waitUntilResolved(() -> findUnresolvedTransaction(cluster, this::hasLostIntent));
+        long incompleteCount = context.coverage().getCount("shardgate_router_incomplete_transactions_total");
+        if (incompleteCount > 0 && !players.getLosses().hasLoss()) {
+            throw new InvariantViolation(
+                    "NoFalseIncompleteTrade",
+                    "no write was lost, and the routers have incompleteCount=" + incompleteCount);
+        }
         List<Player> traders = List.copyOf(players.getAllPlayers());
         BitSet requiredTrades = ledger.copyConfirmedTrades();
-        // A second pass checks each wallet against the trades that the first has found in the others.
-        for (int index = 0; index < 2 * traders.size(); index++) {
-            Player trader = traders.get(index % traders.size());
-            requiredTrades.or(ledger.checkView(Map.of(trader, fetchWallet(trader)), requiredTrades));
+        Map<Player, Map<String, String>> wallets = new LinkedHashMap<>();
+        traders.forEach(trader -> wallets.put(trader, fetchWallet(trader)));
+        ledger.checkView(wallets, requiredTrades);
+        halfTrades.checkList(wallets);
+        if (players.getLosses().hasLoss()) {
+            List.copyOf(idleSessions).forEach(this::readOwnTrades);
         }
     }
 
     /** Names a primary that stores an intent or a decision. */
     public static Optional<String> findUnresolvedTransaction(SimulatedCluster cluster) {
+        return findUnresolvedTransaction(cluster, _ -> false);
+    }
+
+    private static Optional<String> findUnresolvedTransaction(
+            SimulatedCluster cluster, Predicate<CommitDecision> mayStay) {
         return cluster.listStorageHosts().stream()
                 .filter(host -> host.equals(cluster.findPrimary(host.getGroupId())))
-                .filter(host -> requireNonNull(host.getDisk()).listRows(RowTables.TRANSACTIONS).stream()
-                        .anyMatch(row -> row.length > 0))
+                .filter(host -> requireNonNull(host.getDisk()).listRowsWithKeys(RowTables.TRANSACTIONS).stream()
+                        .filter(row -> !TransactionRows.isMarker(row.getKey()))
+                        .anyMatch(row -> !TransactionRows.isDecision(row.getKey())
+                                || !mayStay.test(CommitDecision.decodeValue(row.getValue()))))
                 .findFirst()
                 .map(host -> host + " has an unresolved transaction");
+    }
+
+    private boolean hasLostIntent(CommitDecision decision) {
+        return decision.participants().stream()
+                .anyMatch(participant -> players.getLosses()
+                        .isSequenceLost(
+                                players.findSmallestShardId(players.findOwner(participant.key())),
+                                participant.prepareSequence()));
+    }
+
+    private void waitForOperations() {
+        cluster.waitUntilResolved(() -> runningCount == 0
+                ? Optional.empty()
+                : Optional.of(runningCount + " trades or their reads have no reply"));
+    }
+
+    private void readOwnTrades(TradeSession session) {
+        for (Player trader : session.ownTrades.stream()
+                .mapToObj(ledger.trades::get)
+                .flatMap(trade -> trade.listTraders().stream())
+                .distinct()
+                .toList()) {
+            List<Reply> replies = new ArrayList<>();
+            session.sendCommand(chooseRouter(), trader, "", createWalletRead(trader), replies::add);
+            context.scheduler().runUntil(() -> !replies.isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+            Commands.countReply(context, "ownTradeRead", replies.getFirst());
+            if (!replies.getFirst().isError()) {
+                ledger.checkOwnTrades(trader, replies.getFirst().getFields().keySet(), session.ownTrades);
+            }
+        }
     }
 
     private Map<String, String> fetchWallet(Player trader) {
@@ -119,11 +177,13 @@ public final class TradeWorkload {
         }
         runningCount++;
         TradeSession session = idleSessions.size() < 3
-                ? new TradeSession(random)
+                ? new TradeSession(random, random.nextBoolean())
                 : idleSessions.remove(random.nextInt(idleSessions.size()));
         Trade earlier = ledger.trades.isEmpty() ? null : random.chooseElement(ledger.trades);
         if (earlier != null && !earlier.requestId.isEmpty() && random.nextBoolean(0.1)) {
             sendTrade(session, earlier);
+        } else if (random.nextBoolean(0.05)) {
+            session.mergeEmptyBranch(chooseRouter(), () -> endOperation(session, chooseTraders()));
         } else if (random.nextBoolean(0.55)) {
             sendTrade(session, createTrade());
         } else {
@@ -139,43 +199,97 @@ public final class TradeWorkload {
                 .filter(trade -> trade.payees.getFirst().equals(payer))
                 .toList();
         int number = ledger.trades.size();
-        String requestId = random.chooseElement(List.of(
-                "",
-                "trade" + number,
-                new String(RequestIds.generateUuidV7(players.getWallClockMillis(), random), US_ASCII)));
+        String requestId = random.chooseElement(List.of("", "trade" + number, players.generateExpiringId()));
         ledger.trades.add(new Trade(
                 number,
                 payer,
                 traders.subList(1, traders.size()),
                 random.nextInt(1, 60),
                 gifts.isEmpty() || random.nextBoolean() ? null : random.chooseElement(gifts),
-                requestId));
+                requestId,
+                context.scheduler().getNowNanos()));
         return ledger.trades.getLast();
     }
 
     private void sendTrade(TradeSession session, Trade trade) {
         trade.openAttemptCount++;
-        List<Player> traders =
-                Stream.concat(Stream.of(trade.payer), trade.payees.stream()).toList();
+
         Consumer<Reply> handler = reply -> {
-            countReply("trade", reply);
+            Commands.countReply(context, "trade", reply);
+            if (discardIfRefused(reply)) {
+                return;
+            }
             if (ledger.checkReply(trade, reply) && !trade.requestId.isEmpty()) {
                 session.seenTrades.set(trade.number);
+                session.ownTrades.set(trade.number, !session.usesCalls());
+            }
+            if (!reply.isError() && random.nextBoolean(0.3)) {
+                sendNote(random.chooseElement(trade.listTraders()));
             }
             if (reply.isError() && !trade.requestId.isEmpty() && !isStopped && random.nextBoolean(0.6)) {
                 context.scheduler()
                         .scheduleAction(
                                 random.nextLogUniform(1, 300 * Durations.MILLISECOND), () -> sendTrade(session, trade));
             } else {
-                endOperation(session, traders);
+                endOperation(session, trade.listTraders());
             }
         };
         List<String> command = Commands.createTransaction(trade.createSteps());
         if (trade.requestId.isEmpty()) {
             RouterConnection.sendSingleCommand(chooseRouter(), command, handler);
         } else {
-            session.sendCommand(chooseRouter(), traders.get(1 - trade.number % 2), trade.requestId, command, handler);
+            session.sendCommand(chooseRouter(), trade.getHome(), trade.requestId, command, handler);
         }
+    }
+
+    /** Ends the operation and its session if a forced recovery has made the token invalid. */
+    private boolean discardIfRefused(Reply reply) {
+        boolean isRefused =
+                reply.hasErrorPrefix("BADTOKEN") && players.getLosses().hasLoss();
+        runningCount -= isRefused ? 1 : 0;
+        return isRefused;
+    }
+
+    /** Writes a key in the slot of a wallet. No trade locks it, so the write can overtake a resolution. */
+    private void sendNote(Player trader) {
+        earlierTradesByNote.add(ledger.copyConfirmedTrades());
+        List<String> command = List.of("SET", getNoteKey(trader), Integer.toString(earlierTradesByNote.size() - 1));
+        RouterConnection.sendSingleCommand(chooseRouter(), command, reply -> {
+            if (!reply.isError() && !isStopped && !idleSessions.isEmpty()) {
+                runningCount++;
+                sendSlotRead(idleSessions.remove(random.nextInt(idleSessions.size())), trader);
+            }
+        });
+    }
+
+    /** The reply must be a state that the slot has had: its wallet has each trade that precedes its note. */
+    private void sendSlotRead(TradeSession session, Player trader) {
+        List<String> command =
+                Commands.createTransaction(List.of(createWalletRead(trader), List.of("GET", getNoteKey(trader))));
+        session.sendCommand(chooseRouter(), trader, "", command, reply -> {
+            Commands.countReply(context, "slotRead", reply);
+            if (discardIfRefused(reply)) {
+                return;
+            } else if (reply.isError()) {
+                players.checkFeatureError(reply);
+            } else {
+                Map<String, String> wallet = reply.getElement(1).getElement(0).getFields();
+                Reply note = reply.getElement(1).getElement(1);
+                session.seenTrades.or(ledger.checkView(Map.of(trader, wallet), session.seenTrades));
+                if (!note.isNull()) {
+                    ledger.checkIncluded(
+                            trader,
+                            wallet.keySet(),
+                            earlierTradesByNote.get(Integer.parseInt(note.getText())),
+                            "StateOfSlot");
+                }
+            }
+            endOperation(session, List.of(trader));
+        });
+    }
+
+    private static String getNoteKey(Player trader) {
+        return trader.hashTag + ":note";
     }
 
     /** Reads the wallets of all {@code traders}, or the wallet or the gifts of one. A plain read must see what any client has seen. */
@@ -191,9 +305,11 @@ public final class TradeWorkload {
                         .toList());
         BitSet requiredTrades = isPlain ? ledger.copyConfirmedTrades() : session.seenTrades;
         Consumer<Reply> handler = reply -> {
-            countReply(readTraders.size() > 1 ? "tradeView" : "tradeRead", reply);
-            if (reply.isError()) {
-                Commands.checkError(reply);
+            Commands.countReply(context, readTraders.size() > 1 ? "tradeView" : "tradeRead", reply);
+            if (discardIfRefused(reply)) {
+                return;
+            } else if (reply.isError()) {
+                players.checkFeatureError(reply);
             } else if (isScan) {
                 Set<String> keys = reply.getElement(1).getElements().stream()
                         .map(Reply::getText)
@@ -204,6 +320,10 @@ public final class TradeWorkload {
                 readTraders.forEach(trader -> wallets.put(
                         trader, reply.getElement(1).getElement(wallets.size()).getFields()));
                 requiredTrades.or(ledger.checkView(wallets, requiredTrades));
+                if (!isPlain) {
+                    wallets.forEach(
+                            (trader, wallet) -> ledger.checkOwnTrades(trader, wallet.keySet(), session.ownTrades));
+                }
             }
             endOperation(session, traders);
         };
@@ -233,12 +353,6 @@ public final class TradeWorkload {
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(traders, random);
         return traders.subList(0, Math.min(traders.size(), random.nextBoolean(0.7) ? 2 : random.nextInt(3, 5)));
-    }
-
-    private void countReply(String name, Reply reply) {
-        context.coverage()
-                .countEvent("client." + name
-                        + (reply.isError() ? "." + reply.getText().split(" ", 2)[0] : ""));
     }
 
     private static List<String> createWalletRead(Player trader) {

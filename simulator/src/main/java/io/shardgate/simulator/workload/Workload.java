@@ -27,6 +27,7 @@ public final class Workload {
     private final List<SessionWrite> sentWrites = new ArrayList<>();
     private final List<OrderedWriter> orderedWriters = new ArrayList<>();
     private final double writeProbability;
+    private double fullTokenProbability;
     private Player recentPlayer;
     private int runningCount;
     private int remainingBurstOperations;
@@ -46,6 +47,11 @@ public final class Workload {
     public void startLoad(long meanIntervalNanos, int burstOperationCount) {
         remainingBurstOperations = burstOperationCount;
         scheduleArrival(meanIntervalNanos);
+    }
+
+    /** Makes the sessions' tokens so long that they evict entries. */
+    public void fillTokens() {
+        fullTokenProbability = random.nextDouble(0.1, 1);
     }
 
     /** Starts several operations soon, mostly on {@code shardId} unless it is -1. */
@@ -139,6 +145,9 @@ public final class Workload {
     }
 
     private void startSessionOperation(Session session, Player player) {
+        if (random.nextBoolean(fullTokenProbability)) {
+            session.fillToken(random);
+        }
         session.setMultiplexed(random.nextBoolean(0.3));
         session.setReleasedClient(!cluster.getSplitShardIds().isEmpty() && random.nextBoolean());
         if (!idleSessions.isEmpty() && random.nextBoolean(0.05)) {
@@ -170,7 +179,7 @@ public final class Workload {
                 // A router that reaches only a deposed primary gets both answers from it.
                 RouterHost router = chooseRouter();
                 session.sendCancellation(router, request, cancellation -> {
-                    countReply("cancellation", cancellation);
+                    Commands.countReply(context, "cancellation", cancellation);
                     session.sendRead(
                             router, player, false, false, reply -> endSessionOperation(session, player, "read", reply));
                 });
@@ -211,7 +220,7 @@ public final class Workload {
     private void sendWrite(Session session, SessionWrite request, String name) {
         session.sendWrite(chooseRouter(), request, reply -> {
             if (reply.isError() && !reply.hasErrorPrefix("REQIDEXPIRED") && !isStopped && random.nextBoolean(0.6)) {
-                countReply(name, reply);
+                Commands.countReply(context, name, reply);
                 long delayNanos = random.nextLogUniform(MICROSECOND, 300 * MILLISECOND);
                 context.scheduler().scheduleAction(delayNanos, () -> sendWrite(session, request, "retry"));
             } else {
@@ -231,7 +240,7 @@ public final class Workload {
 
     /** A read that directly follows a reply is the most likely to find a replica that is behind. */
     private void endSessionOperation(Session session, Player player, String name, Reply reply) {
-        countReply(name, reply);
+        Commands.countReply(context, name, reply);
         if (!isStopped && !reply.isError() && random.nextBoolean(0.3)) {
             sendRead(random.nextBoolean(0.7) ? session : new Session(players), player);
             return;
@@ -240,12 +249,6 @@ public final class Workload {
         if (idleSessions.size() < MAX_IDLE_SESSIONS) {
             idleSessions.add(session);
         }
-    }
-
-    private void countReply(String name, Reply reply) {
-        context.coverage()
-                .countEvent("client." + name
-                        + (reply.isError() ? "." + reply.getText().split(" ", 2)[0] : ""));
     }
 
     private void endOperation(String name) {

@@ -1,0 +1,95 @@
+package io.shardgate.simulator.workload;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.TransactionCheck;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.NetworkObserver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks that {@code cluster check-trades} lists exactly the trades that forced recoveries have left on only some of their wallets. */
+final class HalfTradeChecker implements NetworkObserver {
+    private final SimulatedCluster cluster;
+    private final TradeLedger ledger;
+    private final Map<String, Trade> tradesByAttemptId = new HashMap<>();
+    private final Set<Integer> groupIdsWithReceipts = new HashSet<>();
+
+    /** Some group was below the format level of the receipts when one of their attempts began. */
+    private final Set<Trade> tradesBeforeReceipts = new HashSet<>();
+
+    HalfTradeChecker(SimulatedCluster cluster, TradeLedger ledger) {
+        this.cluster = cluster;
+        this.ledger = ledger;
+    }
+
+    @Override
+    public void handleSend(Envelope envelope) {
+        if (envelope.message() instanceof Heartbeat heartbeat && heartbeat.isServing()) {
+            if (heartbeat.formatLevel() >= FormatLevels.TRANSACTION_RECEIPTS) {
+                groupIdsWithReceipts.add(heartbeat.groupId());
+            } else {
+                groupIdsWithReceipts.remove(heartbeat.groupId());
+            }
+        } else if (envelope.message() instanceof DataRequest request
+                && CommandTable.findType(request.arguments()[0]) == CommandType.TXNPREPARE) {
+            List<String> arguments = Stream.of(request.arguments())
+                    .map(bytes -> new String(bytes, US_ASCII))
+                    .toList();
+            int index = arguments.lastIndexOf("HINCRBY");
+            if (index > 0 && arguments.get(index + 1).endsWith(Trade.WALLET_SUFFIX)) {
+                Trade trade = ledger.trades.get(Integer.parseInt(arguments.get(index + 2)));
+                tradesByAttemptId.put(arguments.get(2), trade);
+                if (groupIdsWithReceipts.size() < cluster.getSettings().groupCount()) {
+                    tradesBeforeReceipts.add(trade);
+                }
+            }
+        }
+    }
+
+    /** Requires that no intent is left, so that {@code wallets} are final. */
+    void checkList(Map<Player, Map<String, String>> wallets) {
+        List<TransactionCheck> checks = new ArrayList<>();
+        cluster.waitUntilResolved(() -> {
+            checks.add(TransactionCheck.checkAllShards(
+                    command -> cluster.runCommand(command, AdminResult.LostParts.class)));
+            return checks.getLast().uncheckedShardIds().stream()
+                    .findFirst()
+                    .map(shardId -> "check-trades has not checked shardId=" + shardId);
+        });
+        Set<Trade> listedTrades = new HashSet<>();
+        checks.getLast()
+                .lostParts()
+                .forEach(part -> listedTrades.add(tradesByAttemptId.get(new String(part.attemptId(), US_ASCII))));
+        for (Trade trade : ledger.trades) {
+            Set<String> counts = trade.listTraders().stream()
+                    .map(trader ->
+                            requireNonNull(wallets.get(trader)).getOrDefault(Integer.toString(trade.number), "0"))
+                    .collect(Collectors.toSet());
+            boolean isHalfDone = counts.size() > 1;
+            if (isHalfDone) {
+                cluster.getContext().recordEvent("recovery.halfDoneTrade", trade.number);
+            }
+            if (isHalfDone != listedTrades.contains(trade) && !tradesBeforeReceipts.contains(trade)) {
+                throw new InvariantViolation(
+                        "HalfDoneTradesAreListed",
+                        "isListed=" + !isHalfDone + " with counts=" + counts + " of " + trade);
+            }
+        }
+    }
+}
