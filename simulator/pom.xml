@@ -26,6 +26,11 @@
       <groupId>io.shardgate</groupId>
       <artifactId>shardgate-coordinator</artifactId>
     </dependency>
+    <!-- For the readers of the archive's history. -->
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-server</artifactId>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

@@ -1,5 +1,8 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.recovery.BackupReaders;
+import io.shardgate.simulator.recovery.ArchiveRestoreSimulation;
+
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -60,19 +63,22 @@ public final class Simulation {
     private final SeededRandom random;
     private final Features features;
     private final SimulatedCluster cluster;
-    private final List<String> regions;
+    private final RandomPlacement placement;
+private final List<String> regions;
     private final Checkers checkers;
     private final Players players;
     private final RandomUpgrade upgrade;
     private final Optional<RandomBackup> backup;
     private final List<FeatureLoad> featureLoads = new ArrayList<>();
+private Optional<BackupReaders> backupReaders = Optional.empty();
+private Optional<ArchiveRestoreSimulation> archiveRestore = Optional.empty();
 
     private Simulation(SimulationContext context) {
         this.context = context;
         random = context.random();
         features = Features.createRandom(random);
         ClusterSettings settings = ClusterSettings.createRandom(random);
-        RandomPlacement placement = usesLedgers()
+        placement = usesLedgers()
                 ? random.chooseElement(List.of(RandomPlacement.NONE, RandomPlacement.REGIONS))
                 : RandomPlacement.choosePlacement(random);
         regions = placement.listRegions(settings.groupCount());
@@ -146,9 +152,14 @@ public final class Simulation {
     private void runPhases() {
         if (usesLedgers()) {
             runRecoveriesAndRestore();
-        } else {
-            runFaults();
-        }
+        } else { runFaults(); }
+archiveRestore.ifPresent(restore -> restore.runPhases(players, featureLoads));
+}
+
+private void checkBackup() {
+backup.ifPresent(RandomBackup::checkRecovery);
+backupReaders.ifPresent(BackupReaders::finishReads);
+archiveRestore = backup.filter(_ -> random.nextBoolean()).map(_ -> new ArchiveRestoreSimulation(cluster, placement));
     }
 
     private void createCluster() {
@@ -159,6 +170,8 @@ public final class Simulation {
             cluster.waitUntilHealthy();
         }
         backup.ifPresent(RandomBackup::scheduleSteps);
+backupReaders = backup.map(_ -> new BackupReaders(cluster, players));
+backupReaders.ifPresent(BackupReaders::scheduleReads);
         RandomPools.scheduleCommands(cluster, regions);
     }
 
@@ -172,8 +185,7 @@ public final class Simulation {
             recovery.runPhases();
             players.getLosses().endLosses();
         }
-        upgrade.waitUntilUpgraded();
-        backup.ifPresent(RandomBackup::checkRecovery);
+        upgrade.waitUntilUpgraded(); checkBackup();
         // Most of these seeds would otherwise restore no traces of a forced recovery.
         if (features.hasDirectoryRestore() || random.nextBoolean()) {
             recovery.runRestore();
@@ -219,7 +231,6 @@ public final class Simulation {
         cluster.waitUntilHealthy();
         workload.checkFinalState();
         featureLoads.forEach(FeatureLoad::checkFinalState);
-        ConvergenceChecker.waitUntilConverged(cluster);
-        backup.ifPresent(RandomBackup::checkRecovery);
+        ConvergenceChecker.waitUntilConverged(cluster); checkBackup();
     }
 }

@@ -1,5 +1,11 @@
 package io.shardgate.simulator.archive;
 
+import io.shardgate.simulator.runtime.Fault;
+import java.util.Set;
+import java.net.URL;
+import java.util.HashSet;
+import io.shardgate.simulator.runtime.Host;
+
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulatedProcess;
@@ -12,14 +18,16 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An object store in memory that all hosts share. Its calls can fail, before or after their effect. */
+/** An object store in memory that all hosts share. Its calls can fail, before or after their effect, which may also come much later. A host can lack its mount. */
 public final class SimulatedArchive implements ObjectStore {
     public static final String URL = "simulated://archive";
 
     private final SimulationContext context;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final List<Consumer<String>> putListeners = new ArrayList<>();
-    private double failureProbability;
+    private final Set<String> unmountedNodeIds = new HashSet<>();
+private double failureProbability;
+private long maxWriteDelayNanos;
 
     public SimulatedArchive(SimulationContext context) {
         this.context = context;
@@ -29,7 +37,20 @@ public final class SimulatedArchive implements ObjectStore {
         this.failureProbability = failureProbability;
     }
 
-    /** {@code listener} receives the name of each object after it is written. */
+    /** Lets half of the failed writes take effect up to {@code maxWriteDelayNanos} later. */
+public void setMaxWriteDelayNanos(long maxWriteDelayNanos) {
+this.maxWriteDelayNanos = maxWriteDelayNanos;
+}
+
+/** The host sees an empty directory, in which it cannot write. */
+public Fault unmountDirectory(Host host) {
+unmountedNodeIds.add(host.getNodeId());
+return () -> unmountedNodeIds.remove(host.getNodeId());
+}
+
+
+
+/** {@code listener} receives the name of each object after it is written. */
     public void addPutListener(Consumer<String> listener) {
         putListeners.add(listener);
     }
@@ -78,7 +99,20 @@ public final class SimulatedArchive implements ObjectStore {
 
         @Override
         public void putObject(String name, byte[] content) throws IOException {
-            injectFailure();
+            if (isUnmounted()) {
+throw new IOException("the archive is not mounted");
+}
+try {
+injectFailure();
+} catch (IOException e) {
+if (maxWriteDelayNanos > 0 && context.random().nextBoolean()) {
+context.scheduler().scheduleAction(context.random().nextLong(maxWriteDelayNanos), () -> {
+context.recordEvent("archive.lateWrite", name);
+SimulatedArchive.this.putObject(name, content);
+});
+}
+throw e;
+}
             SimulatedArchive.this.putObject(name, content);
             injectFailure();
         }
@@ -86,20 +120,27 @@ public final class SimulatedArchive implements ObjectStore {
         @Override
         public byte @Nullable [] findObject(String name) throws IOException {
             injectFailure();
-            return SimulatedArchive.this.findObject(name);
+            return isUnmounted() ? null : SimulatedArchive.this.findObject(name);
         }
 
         @Override
         public List<String> listObjects(String directory, String afterName, String beforeName) throws IOException {
             injectFailure();
-            return SimulatedArchive.this.listObjects(directory, afterName, beforeName);
+            return isUnmounted() ? List.of() : SimulatedArchive.this.listObjects(directory, afterName, beforeName);
         }
 
         @Override
         public void deleteObject(String name) throws IOException {
             injectFailure();
-            SimulatedArchive.this.deleteObject(name);
-        }
+            if (!isUnmounted()) { SimulatedArchive.this.deleteObject(name); } }
+
+private boolean isUnmounted() {
+boolean isUnmounted = unmountedNodeIds.contains(process.getNodeId());
+if (isUnmounted) {
+context.coverage().countEvent("archive.unmountedCall");
+}
+return isUnmounted;
+}
 
         private void injectFailure() throws IOException {
             if (!process.isOnWorkerThread()) {

@@ -155,7 +155,10 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
         if (recordLifetime == RecordLifetime.PERMANENT && random.nextBoolean(0.3)) {
             kinds.add(FaultKind.SEVERAL_OLD_DISKS);
         }
-        if (settings.usesSpares()) {
+        if (random.nextBoolean(0.1)) {
+kinds.add(FaultKind.CLOCK_JUMP);
+}
+if (settings.usesSpares()) {
             kinds.add(FaultKind.REPLACE_MEMBER);
         }
         List<Class<?>> messageTypes = new ArrayList<>(base.messageTypes);

@@ -1,5 +1,10 @@
 package io.shardgate.simulator.fault;
 
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import io.shardgate.simulator.runtime.Fault;
+
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.backup.ArchiveVerifier;
@@ -20,9 +25,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** A backup that runs during the faults, to an archive that fails at times. */
+/** A backup that runs during the faults, to an archive that at times fails, writes late, or is unmounted on a host. */
 public final class RandomBackup {
-    private final SimulatedCluster cluster;
+    private static final long MAX_FAULT_NANOS = 3 * SECOND;
+private static final int DAMAGE_COUNT = 2;
+
+private final SimulatedCluster cluster;
     private final SimulationContext context;
     private final RestorePointChecker checker;
     private final AdminCommand.StartBackup command;
@@ -33,7 +41,8 @@ public final class RandomBackup {
         this.context = cluster.getContext();
         this.checker = new RestorePointChecker(cluster, checkers.shards());
         SeededRandom random = context.random();
-        this.command = new AdminCommand.StartBackup(
+cluster.getArchive().setMaxWriteDelayNanos(random.nextBoolean() ? 0 : MAX_FAULT_NANOS);
+ this.command = new AdminCommand.StartBackup(
                 SimulatedArchive.URL,
                 random.nextLogUniform(100, 1_000),
                 random.nextLogUniform(1_000, 20_000),
@@ -52,8 +61,11 @@ public final class RandomBackup {
             SimulatedProcess process = random.chooseElement(cluster.getHosts()).getProcess();
             if (process != null && random.nextBoolean(0.2)) {
                 context.scheduler()
-                        .scheduleAction(random.nextLong(3 * SECOND), process.stallLane(WorkerLane.ARCHIVE)::endFault);
-            }
+                        .scheduleAction(random.nextLong(MAX_FAULT_NANOS), process.stallLane(WorkerLane.ARCHIVE)::endFault); }
+if (random.nextBoolean(0.15)) {
+Fault unmount = cluster.getArchive().unmountDirectory(random.chooseElement(cluster.getHosts()));
+context.scheduler().scheduleAction(random.nextLong(MAX_FAULT_NANOS), unmount::endFault);
+}
             if (cluster.getArchive().getObjects().size() <= 1 || random.nextBoolean(0.1)) {
                 AdminCommand next = random.nextBoolean(0.1) ? new AdminCommand.StopBackup() : command;
                 cluster.getAdmin()
@@ -82,22 +94,43 @@ public final class RandomBackup {
                     : Optional.of("the backup has not recovered: " + status);
         });
         checker.checkRemainingPoints();
-        verifyArchive();
-    }
+ClusterArchive archive = new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
+List<String> problems = findProblems(archive);
+if (!problems.isEmpty()) {
+throw new InvariantViolation("IntactArchive", problems.toString());
+}
+for (int count = 0; count < DAMAGE_COUNT; count++) {
+checkDamagedArchive(archive);
+}
+}
 
-    /** Every point has restored the right rows, so the verifier must name no object. */
-    private void verifyArchive() {
-        try {
-            ClusterArchive archive = new ClusterArchive(
-                    cluster.getArchive(), cluster.fetchStatus().clusterId());
-            List<String> problems = ArchiveVerifier.verifyArchive(archive, _ -> {}).problems().stream()
-                    .filter(problem -> problem.contains("object="))
-                    .toList();
-            if (!problems.isEmpty()) {
-                throw new InvariantViolation("IntactArchive", problems.toString());
-            }
-        } catch (IOException e) {
-            throw new InvariantViolation("IntactArchive", String.valueOf(e.getMessage()), e);
-        }
-    }
+/** Deletes, truncates, extends or alters one object for a moment. Unless the verifier then has a problem, every point must restore as before. */
+private void checkDamagedArchive(ClusterArchive archive) {
+SeededRandom random = context.random();
+Map<String, byte[]> objects = cluster.getArchive().getObjects();
+String name = random.chooseElement(List.copyOf(objects.keySet()));
+byte[] content = requireNonNull(objects.remove(name));
+if (random.nextBoolean()) {
+byte[] damagedContent = Arrays.copyOf(content, random.nextBoolean() ? content.length : random.nextInt(2 * content.length + 2));
+if (damagedContent.length == content.length && content.length > 0) {
+damagedContent[random.nextInt(content.length)] ^= 1;
+}
+objects.put(name, damagedContent);
+}
+boolean isIntact = findProblems(archive).isEmpty();
+context.recordEvent(isIntact ? "verifier.harmlessDamage" : "verifier.reportedDamage", name);
+if (isIntact) {
+checker.checkRemainingPoints();
+}
+objects.put(name, content);
+}
+
+/** A scrub's difference is no damage of the archive. */
+private static List<String> findProblems(ClusterArchive archive) {
+try {
+return ArchiveVerifier.verifyArchive(archive, _ -> {}).problems().stream().filter(problem -> !problem.startsWith("a scrub has found")).toList();
+} catch (IOException e) {
+return List.of(String.valueOf(e.getMessage()));
+}
+}
 }

@@ -218,7 +218,7 @@ public final class ErasedTags implements FeatureLoad {
             long startNanos = scheduler.getNowNanos();
             openErasureCount++;
             sendCommand(
-                    "erasure", List.of("ERASETAG", owner.hashTag.substring(1, owner.hashTag.length() - 1)), reply -> {
+                    "erasure", List.of("ERASETAG", owner.getTagText()), reply -> {
                         if (!reply.isError()) {
                             erasedBeforeNanos = Math.max(erasedBeforeNanos, startNanos);
                             lastErasureEndNanos = scheduler.getNowNanos();

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.simulator.cluster.SimulatedCluster;
+
 /** The checked clients of a feature that only some seeds have. They can be started again after {@link #checkFinalState}. */
 public interface FeatureLoad {
     /** Spreads a bounded number of operations over {@code durationNanos}. */
@@ -13,4 +15,7 @@ public interface FeatureLoad {
 
     /** The cluster must be free of faults. */
     void checkFinalState();
+
+/** {@code restored} has a consistent restore point of this load's cluster, and is free of faults. */
+default void checkRestoredCluster(SimulatedCluster restored) {}
 }

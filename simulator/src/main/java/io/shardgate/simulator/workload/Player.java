@@ -64,7 +64,16 @@ public final class Player {
         return shardId;
     }
 
-    public String getProfileKey() {
+    /** Returns the hash tag without its braces. */
+String getTagText() {
+return hashTag.substring(1, hashTag.length() - 1);
+}
+
+int getWriteCount() {
+return writes.size();
+}
+
+public String getProfileKey() {
         return profileKey;
     }
 

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.workload;
 
+import java.util.Optional;
+
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.PoolNotice;
@@ -99,12 +101,13 @@ public final class Players {
         return extraPlayers.getLast();
     }
 
-    Player findOwner(byte[] key) {
-        String text = new String(key, StandardCharsets.US_ASCII);
-        return Stream.concat(allPlayers.stream(), extraPlayers.stream())
-                .filter(player -> text.startsWith(player.hashTag))
-                .findFirst()
-                .orElseThrow();
+    public List<Player> listWithExtraPlayers() {
+return Stream.concat(allPlayers.stream(), extraPlayers.stream()).toList();
+}
+
+Optional<Player> findOwner(byte[] key) {
+String text = new String(key, StandardCharsets.US_ASCII);
+return listWithExtraPlayers().stream().filter(player -> text.startsWith(player.hashTag)).findFirst();
     }
 
     String generateExpiringId() {

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.core.admin.ClusterStatus.ShardStatus;
+
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.transaction.TransactionRows;
@@ -98,18 +100,23 @@ public final class TradeWorkload implements FeatureLoad {
                     "NoFalseIncompleteTrade",
                     "no write was lost, and the routers have incompleteCount=" + incompleteCount);
         }
-        List<Player> traders = List.copyOf(players.getAllPlayers());
-        BitSet requiredTrades = ledger.copyConfirmedTrades();
-        Map<Player, Map<String, String>> wallets = new LinkedHashMap<>();
-        traders.forEach(trader -> wallets.put(trader, fetchWallet(trader)));
-        ledger.checkView(wallets, requiredTrades);
+        Map<Player, Map<String, String>> wallets = fetchWallets(cluster, players.getAllPlayers());
+ledger.checkView(wallets, ledger.copyConfirmedTrades());
         halfTrades.checkList(wallets);
         if (players.getLosses().hasLoss()) {
             List.copyOf(idleSessions).forEach(this::readOwnTrades);
         }
     }
 
-    /** Names a primary that stores an intent or a decision. */
+    @Override
+public void checkRestoredCluster(SimulatedCluster restored) {
+restored.waitUntilResolved(() -> findUnresolvedTransaction(restored, this::hasLostIntent));
+List<ShardStatus> shards = restored.fetchStatus().shards();
+List<Player> traders = players.getAllPlayers().stream().filter(trader -> shards.stream().anyMatch(shard -> trader.isInShard(shard.shardId()))).toList();
+ledger.checkView(fetchWallets(restored, traders), new BitSet());
+}
+
+/** Names a primary that stores an intent or a decision. */
     public static Optional<String> findUnresolvedTransaction(SimulatedCluster cluster) {
         return findUnresolvedTransaction(cluster, _ -> false);
     }
@@ -130,7 +137,7 @@ public final class TradeWorkload implements FeatureLoad {
         return decision.participants().stream()
                 .anyMatch(participant -> players.getLosses()
                         .isSequenceLost(
-                                players.findSmallestShardId(players.findOwner(participant.key())),
+                                players.findSmallestShardId(players.findOwner(participant.key()).orElseThrow()),
                                 participant.prepareSequence()));
     }
 
@@ -156,18 +163,11 @@ public final class TradeWorkload implements FeatureLoad {
         }
     }
 
-    private Map<String, String> fetchWallet(Player trader) {
-        List<Reply> replies = new ArrayList<>();
-        cluster.waitUntilResolved(() -> {
-            replies.clear();
-            RouterConnection.sendSingleCommand(chooseRouter(), createWalletRead(trader), replies::add);
-            context.scheduler().runUntil(() -> !replies.isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-            return Optional.of(replies.getFirst())
-                    .filter(Reply::isError)
-                    .map(reply -> "the wallet of " + trader + " is unreadable: " + reply);
-        });
-        return replies.getFirst().getFields();
-    }
+private static Map<Player, Map<String, String>> fetchWallets(SimulatedCluster cluster, List<Player> traders) {
+Map<Player, Map<String, String>> wallets = new LinkedHashMap<>();
+traders.forEach(trader -> wallets.put(trader, cluster.readUntilAnswered(createWalletRead(trader)).getFields()));
+return wallets;
+}
 
     private void startOperation() {
         if (isStopped

@@ -1,0 +1,137 @@
+package io.shardgate.simulator.workload;
+
+import io.shardgate.simulator.archive.UnreliableReader;
+import io.shardgate.backup.format.ClusterArchive;
+import org.jspecify.annotations.Nullable;
+import io.shardgate.commands.keyspace.KeyChange;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.server.history.HistoryReader;
+import io.shardgate.server.history.DecodedWrite;
+import io.shardgate.server.history.FeedPosition;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.PointName;
+import java.util.List;
+import io.shardgate.simulator.runtime.SimulationContext;
+import java.util.HashMap;
+import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.server.history.WriteTime;
+import java.io.IOException;
+import io.shardgate.backup.format.ArchivedWrite;
+
+/**
+ * Follows the feed through outages of the archive, and often resumes it from a saved position. The writes must lead to the values of the
+ * last restore point, in each shard for which the feed has announced no gap.
+ */
+public final class FeedConsumer implements HistoryReader.Listener {
+    private record Checkpoint(FeedPosition position, Map<Player, TagValues> valuesByPlayer) {}
+
+    private final SimulationContext context;
+    private final Players players;
+    private final ClusterArchive archive;
+    private final UnreliableReader store;
+    private final ClusterArchive unreliableArchive;
+
+    /** Has only the players whose values are known. */
+    private final Map<Player, TagValues> valuesByPlayer = new LinkedHashMap<>();
+
+    private final Map<Integer, Long> deliveredSequences = new HashMap<>();
+    private @Nullable HistoryReader reader;
+    private @Nullable Checkpoint checkpoint;
+
+    public FeedConsumer(Players players, ClusterArchive archive) {
+        this.context = players.context;
+        this.players = players;
+        this.archive = archive;
+        store = new UnreliableReader(archive.store(), context.random());
+        unreliableArchive = new ClusterArchive(store, archive.clusterId());
+    }
+
+    public void readNewPoints() throws IOException {
+        List<PointName> names = archive.listPoints();
+        if (names.isEmpty()) {
+            return;
+        }
+        store.planOutage();
+        try {
+            openReader(names).readNewPoints();
+        } catch (IOException e) {
+            if (!store.hasOutageBegun()) {
+                throw new InvariantViolation("ReadableFeed", String.valueOf(e.getMessage()), e);
+            }
+            // The command ends if it takes the outage for damage.
+            reader = e instanceof DamagedArchiveException ? null : reader;
+        }
+        if (!store.hasOutageBegun()) {
+            compareValues(names.getLast());
+        }
+    }
+
+    @Override
+    public void handleEntry(FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+        deliveredSequences.merge(position.shardId(), position.sequence(), Math::max);
+        if (write == null) {
+            return;
+        }
+        for (KeyChange change : write.changes()) {
+            players.findOwner(change.key())
+                    .ifPresent(player -> valuesByPlayer.computeIfPresent(player, (_, values) -> values.applyChanges(List.of(change))));
+        }
+        if (context.random().nextBoolean(0.05)) {
+            checkpoint = new Checkpoint(position, new LinkedHashMap<>(valuesByPlayer));
+        }
+    }
+
+    @Override
+    public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
+        context.recordEvent(isLost ? "feed.loss" : "feed.gap", List.of(shardId, previousSequence, lastSequence));
+        valuesByPlayer.keySet().removeIf(player -> player.isInShard(shardId));
+    }
+
+    private HistoryReader openReader(List<PointName> names) throws IOException {
+        if (checkpoint != null && (reader == null || context.random().nextBoolean(0.4))) {
+            context.recordEvent("feed.resumption", checkpoint.position());
+            reader = null;
+            valuesByPlayer.clear();
+            valuesByPlayer.putAll(checkpoint.valuesByPlayer());
+            reader = HistoryReader.resumeAfterWrite(unreliableArchive, names, checkpoint.position(), null, this);
+        }
+        if (reader == null) {
+            context.recordEvent("feed.start", names.getFirst().formatName());
+            checkpoint = null;
+            valuesByPlayer.clear();
+            valuesByPlayer.putAll(TagValues.readPoint(archive, archive.readPoint(names.getFirst()), players.listWithExtraPlayers()));
+            reader = HistoryReader.startAfterPoint(unreliableArchive, names, names.getFirst(), null, this);
+        }
+        return reader;
+    }
+
+    /** A player whose values are unknown continues from those of the point. */
+    private void compareValues(PointName name) throws IOException {
+        RestorePoint point = archive.readPoint(name);
+        // A deposed coordinator's point with the same number may have had more writes.
+        List<Player> comparedPlayers = players.listWithExtraPlayers().stream()
+                .filter(player -> point.shards().stream()
+                        .anyMatch(chain -> player.isInShard(chain.shardId()) && findDeliveredSequence(player) <= chain.sequence()))
+                .toList();
+        TagValues.readPoint(archive, point, comparedPlayers).forEach((player, expectedValues) -> {
+            TagValues values = valuesByPlayer.put(player, expectedValues);
+            if (values != null) {
+                context.coverage().countEvent("feed.comparedTag");
+                if (!values.equals(expectedValues)) {
+                    throw new InvariantViolation(
+                            "FeedReplaysToStores", name.formatName() + " has " + expectedValues + ", and the feed " + values);
+                }
+            }
+        });
+    }
+
+    private long findDeliveredSequence(Player player) {
+        return deliveredSequences.entrySet().stream()
+                .filter(entry -> player.isInShard(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,92 @@
+package io.shardgate.simulator.workload;
+
+import io.shardgate.simulator.archive.UnreliableReader;
+import io.shardgate.backup.format.ClusterArchive;
+import java.time.Instant;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import io.shardgate.server.history.DecodedWrite;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.server.history.HashTag;
+import io.shardgate.backup.format.RestorePoint;
+import java.util.List;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.server.history.TagHistory;
+import java.io.IOException;
+import java.util.BitSet;
+
+/**
+ * Restores one player to the time of this object's creation. It may refuse. Otherwise it must have every write that was confirmed before
+ * that time and none that began after it, and it must name every later write and trade.
+ */
+public final class PlayerRestore {
+    /** Each clock and each age of a reading is rounded to milliseconds. */
+    private static final long ROUNDING_MILLIS = 3;
+
+    private final SimulatedCluster cluster;
+    private final SimulationContext context;
+    private final Player player;
+    private final Instant time;
+    private final BitSet earlierWrites;
+    private int firstLaterWrite = Integer.MAX_VALUE;
+
+    public PlayerRestore(SimulatedCluster cluster, Players players) {
+        this.cluster = cluster;
+        context = cluster.getContext();
+        player = context.random().chooseElement(players.getAllPlayers());
+        time = Instant.ofEpochMilli(players.getWallClockMillis() + ROUNDING_MILLIS);
+        earlierWrites = player.copyConfirmedWrites();
+        context.scheduler().scheduleAction(2 * ROUNDING_MILLIS * MILLISECOND, () -> firstLaterWrite = player.getWriteCount());
+    }
+
+    public void checkRestore(ClusterArchive archive) throws IOException {
+        UnreliableReader store = new UnreliableReader(archive.store(), context.random());
+        store.planOutage();
+        List<DecodedWrite> laterWrites = new ArrayList<>();
+        TagHistory history;
+        TagValues values;
+        try {
+            history = new TagHistory(new ClusterArchive(store, archive.clusterId()), HashTag.parseTag(player.getTagText()), time, laterWrites::add);
+            history.readNewPoints();
+            values = TagValues.createFromKeys(history.readKeys());
+        } catch (IOException e) {
+            context.recordEvent("playerRestore.refusal", String.valueOf(e.getMessage()));
+            return;
+        }
+        context.recordEvent("playerRestore.success", player + " at " + time);
+        if (player.getWriteCount() > 0 && cluster.getHosts().stream().filter(Host::hasHadWrongClock).count() <= 1) {
+            checkWrites(player.parseWrites(values.getFields(player.profileKey)));
+        }
+        RestorePoint lastPoint = archive.readPoint(archive.listPoints().getLast());
+        if (history.findLaterGap().isEmpty() && !store.hasOutageBegun()) {
+            checkLaterWrites(values, laterWrites, TagValues.readPoint(archive, lastPoint, List.of(player)).get(player));
+        }
+    }
+
+    private void checkWrites(BitSet restoredWrites) {
+        player.checkContains(restoredWrites, earlierWrites, "RestoredPlayerHasEarlierWrites");
+        if (restoredWrites.length() > firstLaterWrite) {
+            throw new InvariantViolation(
+                    "RestoredPlayerHasNoLaterWrite",
+                    player + " at time=" + time + " has writes=" + restoredWrites + " with firstLaterWrite=" + firstLaterWrite);
+        }
+    }
+
+    private void checkLaterWrites(TagValues restoredValues, List<DecodedWrite> laterWrites, @Nullable TagValues lastValues) {
+        String walletKey = Trade.getWalletKey(player);
+        TagValues values = restoredValues;
+        for (DecodedWrite write : laterWrites) {
+            TagValues previousValues = values;
+            values = values.applyChanges(write.changes());
+            if (!write.isTrade() && !values.getFields(walletKey).equals(previousValues.getFields(walletKey))) {
+                throw new InvariantViolation("LaterTradesAreNamed", player + " has traded at sequence=" + write.sequence());
+            }
+        }
+        if (lastValues != null && !lastValues.getFields(walletKey).keySet().stream().allMatch(values.getFields(walletKey)::containsKey)) {
+            throw new InvariantViolation("LaterTradesAreNamed", "the last point has " + lastValues.getFields(walletKey) + ", and the writes after time=" + time + " lead to " + values.getFields(walletKey));
+        }
+    }
+}
