@@ -35,6 +35,7 @@ final class DuplicateRequests {
                 : Arrays.deepHashCode(request.arguments()) + request.flowId();
         StorageRequest original = originalsByHash.putIfAbsent(call.duplicateHash, call);
         if (original == null
+                || original.hasStoredReply
                 || waitingCount >= AdmissionLimits.MAX_QUEUE_LENGTH
                 || original.getShardId() != call.getShardId()
                 || !Arrays.equals(original.request.requestId(), request.requestId())

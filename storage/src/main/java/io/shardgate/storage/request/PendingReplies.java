@@ -57,6 +57,7 @@ final class PendingReplies {
     /** Holds the reply until the log entry at {@code index} has committed. */
     void addReply(long index, StorageRequest call, WriteResult result) {
         plainWrites.recordExecution(call);
+        call.hasStoredReply = result.changes().isEmpty();
         replies.add(reserveReply(index, call, result));
     }
 

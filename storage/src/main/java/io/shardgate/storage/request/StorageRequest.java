@@ -88,6 +88,9 @@ public final class StorageRequest {
     int duplicateHash;
     List<StorageRequest> duplicates = List.of();
 
+    /** Whether this write has looked up a stored reply, which a later write may erase before it is sent. */
+    boolean hasStoredReply;
+
     ReadExecutor.@Nullable JoinedRead joinedRead;
 
     StorageRequest(Peer router, DataRequest request) {
