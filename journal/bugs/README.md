@@ -9,6 +9,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Folding as the protocol page said corrupted an entry](documented-fold-corrupts-entry.md)
 - [A merge, a retry or an error hid a lost write from its session](dropped-entry-hides-lost-write.md)
 - [A former primary returned an erased player's stored reply](former-primary-returned-erased-reply.md)
+- [A retry after `ERASETAG` shared the reply of an earlier retry](joined-retry-returned-erased-reply.md)
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
@@ -282,6 +283,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A primary without a link to the coordinators stopped the backup](cut-off-primary-stops-backup.md)
 - [An export gave a value the deadline of another write](export-mixes-value-and-deadline.md)
 - [The feed repeated request IDs in an erasure, and lacked those of some trades](feed-had-wrong-request-ids.md)
+- [`changes` stopped at a long value that began before the backup](feed-stopped-at-unarchived-chunks.md)
 - [The feed misjudged an archive that was absent or replaced](feed-misjudged-an-absent-archive.md)
 - [The feed omitted a deletion from a hash of release 0.1.0](feed-omitted-a-field-deletion.md)
 - [The feed had no event for lost writes that were never archived](feed-omitted-unarchived-losses.md)

@@ -81,7 +81,13 @@ public final class HistoryReader {
             public void handleWrite(PointName point, ShardChain chain, ArchivedWrite entry) throws IOException {
                 WriteTime time = WriteTime.readTime(
                         entry.payload(), new WriteTime(Math.min(consistentMillis, point.timeMillis()), latestMillis));
-                DecodedWrite write = decoders.decodeWrite(point, chain, entry, time);
+                DecodedWrite write;
+                try {
+                    write = decoders.decodeWrite(point, chain, entry, time);
+                } catch (UnarchivedChunkException _) {
+                    handleGap(point, chain.shardId(), entry.sequence() - 1, entry.sequence(), false);
+                    return;
+                }
                 FeedPosition position = new FeedPosition(
                         point.number(), point.timeMillis(), chain.shardId(), entry.sequence(), isMerged(point));
                 if (replayedPosition == null) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
-import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.idempotency.LoggedRequestIds;
@@ -44,7 +43,7 @@ final class WriteDecoders {
         this.keyFilter = keyFilter;
     }
 
-    /** Returns null unless the write has changed a key that the filter accepts, or has committed a transaction with such a home. */
+    /** Returns null unless the write has changed a key that the filter accepts, or has committed a transaction with such a home. May throw {@link UnarchivedChunkException}. */
     @Nullable
     DecodedWrite decodeWrite(PointName point, ShardChain chain, ArchivedWrite write, WriteTime time) {
         int shardId = chain.shardId();
@@ -91,7 +90,7 @@ final class WriteDecoders {
             }
             byte[] chunk = chunkSource.getRow(key);
             if (chunk == null) {
-                throw createMissingChunkException(write);
+                throw new UnarchivedChunkException();
             }
             return chunk;
         } catch (IOException e) {
@@ -102,10 +101,14 @@ final class WriteDecoders {
     /** Returns a chain that ends just before {@code write}. The checkpoint of the write's own point may be later than that. */
     private ShardChain findChainBefore(Position write) throws IOException {
         long number = write.point().number();
-        for (PointName name : archive.listPoints(number - 1).stream()
+        List<PointName> names = archive.listPoints(number - 1).stream()
                 .filter(name -> name.number() <= number)
-                .toList()
-                .reversed()) {
+                .toList();
+        if (!names.contains(write.point())) {
+            throw new IOException("the archive is unmounted, or no longer has point="
+                    + write.point().formatName());
+        }
+        for (PointName name : names.reversed()) {
             for (ShardChain chain : archive.readPoint(name).shards()) {
                 if (ShardIds.containsShard(chain.shardId(), write.chain().shardId())
                         && chain.firstSequence() < write.sequence()) {
@@ -120,11 +123,7 @@ final class WriteDecoders {
                 }
             }
         }
-        throw createMissingChunkException(write);
-    }
 
-    private static IOException createMissingChunkException(Position write) {
-        return new DamagedArchiveException("the archive lacks the start of a long value of shardId="
-                + write.chain().shardId() + " in point=" + write.point().number() + "; begin at a later time");
+        throw new UnarchivedChunkException();
     }
 }
