@@ -59,6 +59,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- The limits of oversized messages are a share of the heap. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g</argLine>
           <systemPropertyVariables>
             <io.netty.leakDetection.level>paranoid</io.netty.leakDetection.level>
             <io.netty.customResourceLeakDetector>io.shardgate.transport.LeakCheck$RecordingDetector</io.netty.customResourceLeakDetector>

@@ -17,7 +17,7 @@ import io.shardgate.simulator.runtime.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A move of shard 0 from group 0 to group 1 ends as documented under uneven load and member failures. */
 class MoveLivenessTest {
@@ -125,18 +125,18 @@ class MoveLivenessTest {
         load.stopLoad();
     }
 
-    /** The first delay leaves the import just below the write rate, and the second far below it. */
+    /** The first case leaves the import just below the write rate, and the others far below it. */
     @ParameterizedTest
-    @ValueSource(ints = {45, 400})
-    void moveThatCannotConvergeRefusesNoWriteAndNamesTheRate(int syncMillis) {
-        List<Envelope> refusals =
-                scenario.recordMessages(envelope -> envelope.message() instanceof DataMessage.DataRefusal refusal
-                        && refusal.reason() == DataMessage.RefusalReason.THROTTLED);
+    @CsvSource({"45, 8000", "400, 8000", "400, 24000"})
+    void moveThatCannotConvergeRefusesNoWriteAndNamesTheRate(int syncMillis, int valueBytes) {
         delayTargetSyncs(syncMillis);
         HotShardLoad load = new HotShardLoad(scenario, 0, 100);
+        // A node makes each router send the first plain write of a connection again.
+        scenario.runForMillis(100);
+        List<Envelope> refusals = scenario.recordMessages(Scenario.hasType(DataMessage.DataRefusal.class));
         scenario.startMove(0, 1);
         for (int second = 0; second < 40 && fetchMove().phase() != Phase.ABORTED; second++) {
-            sendWrites(8_000, 2, 1_000);
+            sendWrites(valueBytes, 2, 1_000);
         }
 
         assertThat(load.stopLoad()).as("the slowest write in nanoseconds").isLessThan(50 * MILLISECOND);

@@ -93,7 +93,7 @@ class ConnectionTest {
 
     @Test
     void deliversSmallRequestAheadOfOneAboveTheLimitOfRetainedBytes() throws Exception {
-        assumeTrue(Connection.MAX_OVERSIZED_BYTES > 26 * MEBIBYTE);
+        assertThat(Connection.MAX_OVERSIZED_BYTES).isGreaterThan(26L * MEBIBYTE);
         List<DataRequest> requests = List.of(createRequest(1, 25 * MEBIBYTE), createRequest(2, 10));
         assertSameRequests(echoRequests(IoBackend.NIO, requests), requests.reversed());
     }
