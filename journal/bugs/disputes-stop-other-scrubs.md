@@ -13,5 +13,5 @@ a damaged store, so the disputes never ended.
 
 **Test.** `DisputedShardTest.twoDisputedShardsDoNotStopTheScrubsOfOtherShards`, and the mutant `ScrubOnlyDisputedShards`.
 
-**Rerun.** All three seeds pass at the fix, 22b394a9, and at 43bf51b6 and ca550c21. `SelfHealingSeedTest` keeps them. Their event counts differ between these commits, so
+**Rerun.** All three seeds pass at the fix, 22b394a9, and at 43bf51b6 and ca550c21. A test kept them until their schedules had changed. Their event counts differ between these commits, so
 only the scripted test is certain to reach the case.

@@ -13,4 +13,4 @@
 
 **Test.** `BlankFollowerExclusionTest`, and the mutant `ExcludeBlankFollowerOnlyWithCoordinator`.
 
-**Rerun.** The seed still fails `TimelyExclusion` at 22b394a9. It passes at the fix, 43bf51b6, and with a different event count at ca550c21. `SelfHealingSeedTest` keeps it.
+**Rerun.** The seed still fails `TimelyExclusion` at 22b394a9. It passes at the fix, 43bf51b6, and with a different event count at ca550c21. A test kept it until its schedule had changed.

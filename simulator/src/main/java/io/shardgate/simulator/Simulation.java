@@ -1,8 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.recovery.BackupReaders;
-import io.shardgate.simulator.recovery.ArchiveRestoreSimulation;
-
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
@@ -22,6 +19,8 @@ import io.shardgate.simulator.fault.RandomBalancing;
 import io.shardgate.simulator.fault.RandomMoves;
 import io.shardgate.simulator.fault.RandomPools;
 import io.shardgate.simulator.fault.RandomUpgrade;
+import io.shardgate.simulator.recovery.ArchiveRestoreSimulation;
+import io.shardgate.simulator.recovery.BackupReaders;
 import io.shardgate.simulator.recovery.RecoverySimulation;
 import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.simulator.runtime.SeededRandom;
@@ -64,14 +63,14 @@ public final class Simulation {
     private final Features features;
     private final SimulatedCluster cluster;
     private final RandomPlacement placement;
-private final List<String> regions;
+    private final List<String> regions;
     private final Checkers checkers;
     private final Players players;
     private final RandomUpgrade upgrade;
     private final Optional<RandomBackup> backup;
     private final List<FeatureLoad> featureLoads = new ArrayList<>();
-private Optional<BackupReaders> backupReaders = Optional.empty();
-private Optional<ArchiveRestoreSimulation> archiveRestore = Optional.empty();
+    private Optional<BackupReaders> backupReaders = Optional.empty();
+    private Optional<ArchiveRestoreSimulation> archiveRestore = Optional.empty();
 
     private Simulation(SimulationContext context) {
         this.context = context;
@@ -152,14 +151,17 @@ private Optional<ArchiveRestoreSimulation> archiveRestore = Optional.empty();
     private void runPhases() {
         if (usesLedgers()) {
             runRecoveriesAndRestore();
-        } else { runFaults(); }
-archiveRestore.ifPresent(restore -> restore.runPhases(players, featureLoads));
-}
+        } else {
+            runFaults();
+        }
+        archiveRestore.ifPresent(restore -> restore.runPhases(players, featureLoads));
+    }
 
-private void checkBackup() {
-backup.ifPresent(RandomBackup::checkRecovery);
-backupReaders.ifPresent(BackupReaders::finishReads);
-archiveRestore = backup.filter(_ -> random.nextBoolean()).map(_ -> new ArchiveRestoreSimulation(cluster, placement));
+    private void checkBackup() {
+        backup.ifPresent(RandomBackup::checkRecovery);
+        backupReaders.ifPresent(BackupReaders::finishReads);
+        archiveRestore =
+                backup.filter(_ -> random.nextBoolean()).map(_ -> new ArchiveRestoreSimulation(cluster, placement));
     }
 
     private void createCluster() {
@@ -170,8 +172,8 @@ archiveRestore = backup.filter(_ -> random.nextBoolean()).map(_ -> new ArchiveRe
             cluster.waitUntilHealthy();
         }
         backup.ifPresent(RandomBackup::scheduleSteps);
-backupReaders = backup.map(_ -> new BackupReaders(cluster, players));
-backupReaders.ifPresent(BackupReaders::scheduleReads);
+        backupReaders = backup.map(_ -> new BackupReaders(cluster, players));
+        backupReaders.ifPresent(BackupReaders::scheduleReads);
         RandomPools.scheduleCommands(cluster, regions);
     }
 
@@ -185,7 +187,8 @@ backupReaders.ifPresent(BackupReaders::scheduleReads);
             recovery.runPhases();
             players.getLosses().endLosses();
         }
-        upgrade.waitUntilUpgraded(); checkBackup();
+        upgrade.waitUntilUpgraded();
+        checkBackup();
         // Most of these seeds would otherwise restore no traces of a forced recovery.
         if (features.hasDirectoryRestore() || random.nextBoolean()) {
             recovery.runRestore();
@@ -231,6 +234,7 @@ backupReaders.ifPresent(BackupReaders::scheduleReads);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
         featureLoads.forEach(FeatureLoad::checkFinalState);
-        ConvergenceChecker.waitUntilConverged(cluster); checkBackup();
+        ConvergenceChecker.waitUntilConverged(cluster);
+        checkBackup();
     }
 }

@@ -12,12 +12,48 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
-    private static final int SEEDS_PER_BATCH = 250;
+    private static final int MIN_SEED_COUNT = 250;
+    private static final int SEEDS_PER_BATCH = 50;
     private static final int MAX_SEED = 2_000;
 
-    /** The rarest of these occurs in about 1% of the seeds, so the first batch can miss it. */
+    /** Each pair of these must occur in one seed: a trade, a split, an expired key, an erasure, and so on. */
+    private static final List<String> FEATURE_EVENTS = List.of(
+            "client.trade",
+            "admin.SplitShard.Done",
+            "client.expiry.FRESH_READ.absent",
+            "client.erasure",
+            "backup.point.CONSISTENT",
+            "recovery.lostWrite",
+            "restore.clusterCreated",
+            "restore.archiveRestored",
+            "balancer.started",
+            "admin.UpgradeCluster.Done");
+
+    /** The rarest of these occurs in about 1% of the seeds, so the first ones can miss it. */
     private static final List<String> RARE_EVENTS = List.of(
             "move.handoff",
+            "shardgate_router_transaction_queries_total",
+            "recovery.halfDoneTrade",
+            "client.slotRead",
+            "client.multiSlotRead",
+            "client.merge",
+            "client.replyRead",
+            "client.cancellation",
+            "client.erasure.cancelledRequest",
+            "client.evictedEntry",
+            "upgrade.fromLevel3",
+            "upgrade.fromLevel4",
+            "admin.RebalanceGroups.Done",
+            "archive.lateWrite",
+            "archive.unmountedCall",
+            "feed.comparedTag",
+            "feed.resumption",
+            "feed.gap",
+            "feed.loss",
+            "playerRestore.success",
+            "verifier.harmlessDamage",
+            "verifier.reportedDamage",
+            "fault.CLOCK_JUMP",
             "backup.point.CONSISTENT",
             "backup.point.INCONSISTENT",
             "archive.deletion",
@@ -46,11 +82,13 @@ class SimulationTest {
 
     @Test
     void fixedSeedsPassAndReachTheRarePaths() {
-        Set<String> events = new HashSet<>();
-        for (long firstSeed = 1;
-                firstSeed < MAX_SEED && !events.containsAll(RARE_EVENTS);
-                firstSeed += SEEDS_PER_BATCH) {
-            List<Simulation.Result> results = LongStream.range(firstSeed, firstSeed + SEEDS_PER_BATCH)
+        Set<List<String>> missingEvents = new HashSet<>();
+        RARE_EVENTS.forEach(event -> missingEvents.add(List.of(event)));
+        FEATURE_EVENTS.forEach(first -> FEATURE_EVENTS.forEach(second -> missingEvents.add(List.of(first, second))));
+        for (long seedCount = 0; seedCount < MAX_SEED && !missingEvents.isEmpty(); ) {
+            long firstSeed = seedCount + 1;
+            seedCount = Math.max(MIN_SEED_COUNT, seedCount + SEEDS_PER_BATCH);
+            List<Simulation.Result> results = LongStream.rangeClosed(firstSeed, seedCount)
                     .parallel()
                     .mapToObj(seed -> Simulation.runSeed(seed, null))
                     .toList();
@@ -59,9 +97,10 @@ class SimulationTest {
                     .allSatisfy(result -> assertThat(result.failure())
                             .as("bin/simulate --seed %d --trace", result.seed())
                             .isNull());
-            results.forEach(result -> events.addAll(result.coverage().keySet()));
+            results.forEach(result -> missingEvents.removeIf(result.coverage().keySet()::containsAll));
         }
-        assertThat(events).containsAll(RARE_EVENTS);
+
+        assertThat(missingEvents).as("the events that no seed has had together").isEmpty();
     }
 
     @ParameterizedTest

@@ -1,19 +1,17 @@
 package io.shardgate.simulator.archive;
 
-import io.shardgate.simulator.runtime.Fault;
-import java.util.Set;
-import java.net.URL;
-import java.util.HashSet;
-import io.shardgate.simulator.runtime.Host;
-
 import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +24,8 @@ public final class SimulatedArchive implements ObjectStore {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final List<Consumer<String>> putListeners = new ArrayList<>();
     private final Set<String> unmountedNodeIds = new HashSet<>();
-private double failureProbability;
-private long maxWriteDelayNanos;
+    private double failureProbability;
+    private long maxWriteDelayNanos;
 
     public SimulatedArchive(SimulationContext context) {
         this.context = context;
@@ -38,19 +36,17 @@ private long maxWriteDelayNanos;
     }
 
     /** Lets half of the failed writes take effect up to {@code maxWriteDelayNanos} later. */
-public void setMaxWriteDelayNanos(long maxWriteDelayNanos) {
-this.maxWriteDelayNanos = maxWriteDelayNanos;
-}
+    public void setMaxWriteDelayNanos(long maxWriteDelayNanos) {
+        this.maxWriteDelayNanos = maxWriteDelayNanos;
+    }
 
-/** The host sees an empty directory, in which it cannot write. */
-public Fault unmountDirectory(Host host) {
-unmountedNodeIds.add(host.getNodeId());
-return () -> unmountedNodeIds.remove(host.getNodeId());
-}
+    /** The host sees an empty directory, in which it cannot write. */
+    public Fault unmountDirectory(Host host) {
+        unmountedNodeIds.add(host.getNodeId());
+        return () -> unmountedNodeIds.remove(host.getNodeId());
+    }
 
-
-
-/** {@code listener} receives the name of each object after it is written. */
+    /** {@code listener} receives the name of each object after it is written. */
     public void addPutListener(Consumer<String> listener) {
         putListeners.add(listener);
     }
@@ -100,19 +96,19 @@ return () -> unmountedNodeIds.remove(host.getNodeId());
         @Override
         public void putObject(String name, byte[] content) throws IOException {
             if (isUnmounted()) {
-throw new IOException("the archive is not mounted");
-}
-try {
-injectFailure();
-} catch (IOException e) {
-if (maxWriteDelayNanos > 0 && context.random().nextBoolean()) {
-context.scheduler().scheduleAction(context.random().nextLong(maxWriteDelayNanos), () -> {
-context.recordEvent("archive.lateWrite", name);
-SimulatedArchive.this.putObject(name, content);
-});
-}
-throw e;
-}
+                throw new IOException("the archive is not mounted");
+            }
+            try {
+                injectFailure();
+            } catch (IOException e) {
+                if (maxWriteDelayNanos > 0 && context.random().nextBoolean()) {
+                    context.scheduler().scheduleAction(context.random().nextLong(maxWriteDelayNanos), () -> {
+                        context.recordEvent("archive.lateWrite", name);
+                        SimulatedArchive.this.putObject(name, content);
+                    });
+                }
+                throw e;
+            }
             SimulatedArchive.this.putObject(name, content);
             injectFailure();
         }
@@ -132,15 +128,18 @@ throw e;
         @Override
         public void deleteObject(String name) throws IOException {
             injectFailure();
-            if (!isUnmounted()) { SimulatedArchive.this.deleteObject(name); } }
+            if (!isUnmounted()) {
+                SimulatedArchive.this.deleteObject(name);
+            }
+        }
 
-private boolean isUnmounted() {
-boolean isUnmounted = unmountedNodeIds.contains(process.getNodeId());
-if (isUnmounted) {
-context.coverage().countEvent("archive.unmountedCall");
-}
-return isUnmounted;
-}
+        private boolean isUnmounted() {
+            boolean isUnmounted = unmountedNodeIds.contains(process.getNodeId());
+            if (isUnmounted) {
+                context.coverage().countEvent("archive.unmountedCall");
+            }
+            return isUnmounted;
+        }
 
         private void injectFailure() throws IOException {
             if (!process.isOnWorkerThread()) {

@@ -15,7 +15,8 @@ import java.util.Map;
 
 /** Checks in the groups' reports that each generation has one owner, and each move one outcome (P3). */
 public final class MoveChecker implements NetworkObserver {
-    private record Generation(int shardId, long generation) {}
+    /** A restore replaces the cluster on the same hosts. */
+    private record Generation(long clusterId, int shardId, long generation) {}
 
     private record Move(int shardId, long generation, long moveId) {}
 
@@ -32,7 +33,7 @@ public final class MoveChecker implements NetworkObserver {
         if (envelope.message() instanceof Heartbeat heartbeat && heartbeat.shards() != null) {
             for (ShardReport report : heartbeat.shards()) {
                 if (report.isServed()) {
-                    checkOwner(report.route(), heartbeat.groupId());
+                    checkOwner(heartbeat.clusterId(), report.route(), heartbeat.groupId());
                 }
                 if (report.move() != null) {
                     checkOutcome(report.move());
@@ -41,9 +42,9 @@ public final class MoveChecker implements NetworkObserver {
         }
     }
 
-    private void checkOwner(ShardRoute route, int groupId) {
+    private void checkOwner(long clusterId, ShardRoute route, int groupId) {
         Integer firstOwner =
-                ownersByGeneration.putIfAbsent(new Generation(route.shardId(), route.generation()), groupId);
+                ownersByGeneration.putIfAbsent(new Generation(clusterId, route.shardId(), route.generation()), groupId);
         if (route.groupId() != groupId || (firstOwner != null && firstOwner != groupId)) {
             throw new InvariantViolation(
                     "SingleOwnerPerGeneration",

@@ -64,6 +64,8 @@ public final class PoolChecker implements NetworkObserver, DiskObserver {
                 init.pools().forEach(pool -> permitRegion(pool.name(), pool.region()));
             case AdminCommand.AddPool add ->
                 permitRegion(add.pool().name(), add.pool().region());
+            case AdminCommand.RestoreArchive restore ->
+                restore.pools().forEach(pool -> permitRegion(pool.name(), pool.region()));
             case AdminCommand.BindPool bind -> permitRegion(bind.name(), bind.region());
             default -> {}
         }

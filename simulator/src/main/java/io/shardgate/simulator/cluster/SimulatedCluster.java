@@ -140,18 +140,18 @@ public final class SimulatedCluster {
     }
 
     /** Repeats the read {@code command} on random routers until its reply is no error. */
-public Reply readUntilAnswered(List<String> command) {
-List<Reply> replies = new ArrayList<>();
-waitUntilResolved(() -> {
-replies.clear();
-RouterConnection.sendSingleCommand(context.random().chooseElement(routers), command, replies::add);
-context.scheduler().runUntil(() -> !replies.isEmpty(), LIVENESS_TIMEOUT_NANOS);
-return Optional.of(replies.getFirst()).filter(Reply::isError).map(reply -> command + " got " + reply);
-});
-return replies.getFirst();
-}
+    public Reply readUntilAnswered(List<String> command) {
+        List<Reply> replies = new ArrayList<>();
+        waitUntilResolved(() -> {
+            replies.clear();
+            RouterConnection.sendSingleCommand(context.random().chooseElement(routers), command, replies::add);
+            context.scheduler().runUntil(() -> !replies.isEmpty(), LIVENESS_TIMEOUT_NANOS);
+            return Optional.of(replies.getFirst()).filter(Reply::isError).map(reply -> command + " got " + reply);
+        });
+        return replies.getFirst();
+    }
 
-public ClusterStatus fetchStatus() {
+    public ClusterStatus fetchStatus() {
         return runCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
                 .status();
     }

@@ -156,9 +156,9 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
             kinds.add(FaultKind.SEVERAL_OLD_DISKS);
         }
         if (random.nextBoolean(0.1)) {
-kinds.add(FaultKind.CLOCK_JUMP);
-}
-if (settings.usesSpares()) {
+            kinds.add(FaultKind.CLOCK_JUMP);
+        }
+        if (settings.usesSpares()) {
             kinds.add(FaultKind.REPLACE_MEMBER);
         }
         List<Class<?>> messageTypes = new ArrayList<>(base.messageTypes);

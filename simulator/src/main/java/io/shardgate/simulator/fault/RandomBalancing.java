@@ -31,7 +31,8 @@ public final class RandomBalancing {
             cluster.runCommand(new AdminCommand.CancelDrain(0), AdminResult.Done.class);
         }
         context.scheduler().runFor(20 * SECOND);
-        cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
+        AdminCommand start = new AdminCommand.SetBalancer(true);
+        context.recordEvent("balancer.started", cluster.runCommand(start, AdminResult.Balancer.class));
         for (int index = 0; index < COMMAND_COUNT; index++) {
             int shardId = random.nextInt(cluster.getSettings().shardCount());
             AdminCommand command = random.chooseElement(List.of(

@@ -1,16 +1,17 @@
 package io.shardgate.simulator.recovery;
 
-import io.shardgate.simulator.cluster.SimulatedCluster;
-import io.shardgate.backup.format.ClusterArchive;
-import io.shardgate.simulator.workload.FeedConsumer;
-import java.util.ArrayList;
-import io.shardgate.simulator.runtime.SeededRandom;
-import java.util.List;
-import io.shardgate.simulator.workload.Players;
-import io.shardgate.simulator.runtime.InvariantViolation;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
-import java.io.IOException;
+
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.simulator.workload.FeedConsumer;
 import io.shardgate.simulator.workload.PlayerRestore;
+import io.shardgate.simulator.workload.Players;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The operator's commands that read the archive while the backup runs: the feed, and restores of single players. */
 public final class BackupReaders {
@@ -36,7 +37,10 @@ public final class BackupReaders {
             if (!isStopped) {
                 readArchive();
                 for (int count = 0; count < 2; count++) {
-                    cluster.getContext().scheduler().scheduleAction(random.nextLong(SECOND), () -> restores.add(new PlayerRestore(cluster, players)));
+                    cluster.getContext()
+                            .scheduler()
+                            .scheduleAction(
+                                    random.nextLong(SECOND), () -> restores.add(new PlayerRestore(cluster, players)));
                 }
                 scheduleReads();
             }

@@ -217,16 +217,15 @@ public final class ErasedTags implements FeatureLoad {
         private void sendErasure() {
             long startNanos = scheduler.getNowNanos();
             openErasureCount++;
-            sendCommand(
-                    "erasure", List.of("ERASETAG", owner.getTagText()), reply -> {
-                        if (!reply.isError()) {
-                            erasedBeforeNanos = Math.max(erasedBeforeNanos, startNanos);
-                            lastErasureEndNanos = scheduler.getNowNanos();
-                            openErasureCount--;
-                        } else if (players.checkFeatureError(reply) == Player.Outcome.NOT_APPLIED) {
-                            openErasureCount--;
-                        }
-                    });
+            sendCommand("erasure", List.of("ERASETAG", owner.getTagText()), reply -> {
+                if (!reply.isError()) {
+                    erasedBeforeNanos = Math.max(erasedBeforeNanos, startNanos);
+                    lastErasureEndNanos = scheduler.getNowNanos();
+                    openErasureCount--;
+                } else if (players.checkFeatureError(reply) == Player.Outcome.NOT_APPLIED) {
+                    openErasureCount--;
+                }
+            });
         }
 
         void sendRead(Player player) {

@@ -16,6 +16,6 @@ public interface FeatureLoad {
     /** The cluster must be free of faults. */
     void checkFinalState();
 
-/** {@code restored} has a consistent restore point of this load's cluster, and is free of faults. */
-default void checkRestoredCluster(SimulatedCluster restored) {}
+    /** {@code restored} has a consistent restore point of this load's cluster, and is free of faults. */
+    default void checkRestoredCluster(SimulatedCluster restored) {}
 }

@@ -1,24 +1,25 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.simulator.archive.UnreliableReader;
+import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
-import org.jspecify.annotations.Nullable;
+import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.commands.keyspace.KeyChange;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import io.shardgate.simulator.runtime.InvariantViolation;
-import io.shardgate.server.history.HistoryReader;
 import io.shardgate.server.history.DecodedWrite;
 import io.shardgate.server.history.FeedPosition;
-import io.shardgate.backup.format.RestorePoint;
-import io.shardgate.backup.format.PointName;
-import java.util.List;
-import io.shardgate.simulator.runtime.SimulationContext;
-import java.util.HashMap;
-import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.server.history.HistoryReader;
 import io.shardgate.server.history.WriteTime;
+import io.shardgate.simulator.archive.UnreliableReader;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.SimulationContext;
 import java.io.IOException;
-import io.shardgate.backup.format.ArchivedWrite;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the feed through outages of the archive, and often resumes it from a saved position. The writes must lead to the values of the
@@ -40,6 +41,9 @@ public final class FeedConsumer implements HistoryReader.Listener {
     private @Nullable HistoryReader reader;
     private @Nullable Checkpoint checkpoint;
 
+    /** The number of the point after which the reader continues. */
+    private long oldestUsedNumber;
+
     public FeedConsumer(Players players, ClusterArchive archive) {
         this.context = players.context;
         this.players = players;
@@ -49,21 +53,26 @@ public final class FeedConsumer implements HistoryReader.Listener {
     }
 
     public void readNewPoints() throws IOException {
-        List<PointName> names = archive.listPoints();
+        List<PointName> names =
+                ClusterArchive.listClusterIds(archive.store()).isEmpty() ? List.of() : archive.listPoints();
         if (names.isEmpty()) {
             return;
         }
         store.planOutage();
         try {
             openReader(names).readNewPoints();
-        } catch (IOException e) {
-            if (!store.hasOutageBegun()) {
+        } catch (IOException | UncheckedIOException e) {
+            if (!store.hasOutageBegun() && oldestUsedNumber >= archive.readFirstKeptNumber()) {
                 throw new InvariantViolation("ReadableFeed", String.valueOf(e.getMessage()), e);
             }
-            // The command ends if it takes the outage for damage.
-            reader = e instanceof DamagedArchiveException ? null : reader;
+            // The command ends if it takes an outage or the expiry of its points for damage.
+            reader = e instanceof DamagedArchiveException || e.getCause() instanceof DamagedArchiveException
+                    ? null
+                    : reader;
+            return;
         }
         if (!store.hasOutageBegun()) {
+            oldestUsedNumber = names.getLast().number();
             compareValues(names.getLast());
         }
     }
@@ -76,7 +85,8 @@ public final class FeedConsumer implements HistoryReader.Listener {
         }
         for (KeyChange change : write.changes()) {
             players.findOwner(change.key())
-                    .ifPresent(player -> valuesByPlayer.computeIfPresent(player, (_, values) -> values.applyChanges(List.of(change))));
+                    .ifPresent(player -> valuesByPlayer.computeIfPresent(
+                            player, (_, values) -> values.applyChanges(List.of(change))));
         }
         if (context.random().nextBoolean(0.05)) {
             checkpoint = new Checkpoint(position, new LinkedHashMap<>(valuesByPlayer));
@@ -93,6 +103,7 @@ public final class FeedConsumer implements HistoryReader.Listener {
         if (checkpoint != null && (reader == null || context.random().nextBoolean(0.4))) {
             context.recordEvent("feed.resumption", checkpoint.position());
             reader = null;
+            oldestUsedNumber = Math.max(1, checkpoint.position().pointNumber() - 1);
             valuesByPlayer.clear();
             valuesByPlayer.putAll(checkpoint.valuesByPlayer());
             reader = HistoryReader.resumeAfterWrite(unreliableArchive, names, checkpoint.position(), null, this);
@@ -100,8 +111,10 @@ public final class FeedConsumer implements HistoryReader.Listener {
         if (reader == null) {
             context.recordEvent("feed.start", names.getFirst().formatName());
             checkpoint = null;
+            oldestUsedNumber = names.getFirst().number();
             valuesByPlayer.clear();
-            valuesByPlayer.putAll(TagValues.readPoint(archive, archive.readPoint(names.getFirst()), players.listWithExtraPlayers()));
+            valuesByPlayer.putAll(
+                    TagValues.readPoint(archive, archive.readPoint(names.getFirst()), players.listWithExtraPlayers()));
             reader = HistoryReader.startAfterPoint(unreliableArchive, names, names.getFirst(), null, this);
         }
         return reader;
@@ -113,7 +126,8 @@ public final class FeedConsumer implements HistoryReader.Listener {
         // A deposed coordinator's point with the same number may have had more writes.
         List<Player> comparedPlayers = players.listWithExtraPlayers().stream()
                 .filter(player -> point.shards().stream()
-                        .anyMatch(chain -> player.isInShard(chain.shardId()) && findDeliveredSequence(player) <= chain.sequence()))
+                        .anyMatch(chain ->
+                                player.isInShard(chain.shardId()) && findDeliveredSequence(player) <= chain.sequence()))
                 .toList();
         TagValues.readPoint(archive, point, comparedPlayers).forEach((player, expectedValues) -> {
             TagValues values = valuesByPlayer.put(player, expectedValues);
@@ -121,7 +135,8 @@ public final class FeedConsumer implements HistoryReader.Listener {
                 context.coverage().countEvent("feed.comparedTag");
                 if (!values.equals(expectedValues)) {
                     throw new InvariantViolation(
-                            "FeedReplaysToStores", name.formatName() + " has " + expectedValues + ", and the feed " + values);
+                            "FeedReplaysToStores",
+                            name.formatName() + " has " + expectedValues + ", and the feed " + values);
                 }
             }
         });

@@ -15,6 +15,7 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -85,10 +86,13 @@ final class HalfTradeChecker implements NetworkObserver {
             if (isHalfDone) {
                 cluster.getContext().recordEvent("recovery.halfDoneTrade", trade.number);
             }
-            if (isHalfDone != listedTrades.contains(trade) && !tradesBeforeReceipts.contains(trade)) {
+            // Two executions can each lose another part, and leave equal counts.
+            boolean mayHaveRunTwice =
+                    ledger.mayHaveLostHome(trade) && Collections.frequency(tradesByAttemptId.values(), trade) > 1;
+            boolean isListed = listedTrades.contains(trade);
+            if (isHalfDone != isListed && !(isListed && mayHaveRunTwice) && !tradesBeforeReceipts.contains(trade)) {
                 throw new InvariantViolation(
-                        "HalfDoneTradesAreListed",
-                        "isListed=" + !isHalfDone + " with counts=" + counts + " of " + trade);
+                        "HalfDoneTradesAreListed", "isListed=" + isListed + " with counts=" + counts + " of " + trade);
             }
         }
     }

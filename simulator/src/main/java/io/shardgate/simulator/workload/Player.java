@@ -65,15 +65,15 @@ public final class Player {
     }
 
     /** Returns the hash tag without its braces. */
-String getTagText() {
-return hashTag.substring(1, hashTag.length() - 1);
-}
+    String getTagText() {
+        return hashTag.substring(1, hashTag.length() - 1);
+    }
 
-int getWriteCount() {
-return writes.size();
-}
+    int getWriteCount() {
+        return writes.size();
+    }
 
-public String getProfileKey() {
+    public String getProfileKey() {
         return profileKey;
     }
 

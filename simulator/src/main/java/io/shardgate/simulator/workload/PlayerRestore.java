@@ -1,22 +1,24 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.simulator.archive.UnreliableReader;
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.server.history.DecodedWrite;
+import io.shardgate.server.history.HashTag;
+import io.shardgate.server.history.TagHistory;
+import io.shardgate.simulator.archive.UnreliableReader;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.SimulationContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.shardgate.simulator.runtime.InvariantViolation;
-import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
-import io.shardgate.server.history.DecodedWrite;
-import io.shardgate.simulator.cluster.SimulatedCluster;
-import io.shardgate.server.history.HashTag;
-import io.shardgate.backup.format.RestorePoint;
-import java.util.List;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.simulator.runtime.SimulationContext;
-import io.shardgate.server.history.TagHistory;
-import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores one player to the time of this object's creation. It may refuse. Otherwise it must have every write that was confirmed before
@@ -39,7 +41,8 @@ public final class PlayerRestore {
         player = context.random().chooseElement(players.getAllPlayers());
         time = Instant.ofEpochMilli(players.getWallClockMillis() + ROUNDING_MILLIS);
         earlierWrites = player.copyConfirmedWrites();
-        context.scheduler().scheduleAction(2 * ROUNDING_MILLIS * MILLISECOND, () -> firstLaterWrite = player.getWriteCount());
+        context.scheduler()
+                .scheduleAction(2 * ROUNDING_MILLIS * MILLISECOND, () -> firstLaterWrite = player.getWriteCount());
     }
 
     public void checkRestore(ClusterArchive archive) throws IOException {
@@ -49,20 +52,28 @@ public final class PlayerRestore {
         TagHistory history;
         TagValues values;
         try {
-            history = new TagHistory(new ClusterArchive(store, archive.clusterId()), HashTag.parseTag(player.getTagText()), time, laterWrites::add);
+            history = new TagHistory(
+                    new ClusterArchive(store, archive.clusterId()),
+                    HashTag.parseTag(player.getTagText()),
+                    time,
+                    laterWrites::add);
             history.readNewPoints();
             values = TagValues.createFromKeys(history.readKeys());
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             context.recordEvent("playerRestore.refusal", String.valueOf(e.getMessage()));
             return;
         }
         context.recordEvent("playerRestore.success", player + " at " + time);
-        if (player.getWriteCount() > 0 && cluster.getHosts().stream().filter(Host::hasHadWrongClock).count() <= 1) {
+        if (player.getWriteCount() > 0
+                && cluster.getHosts().stream().filter(Host::hasHadWrongClock).count() <= 1) {
             checkWrites(player.parseWrites(values.getFields(player.profileKey)));
         }
         RestorePoint lastPoint = archive.readPoint(archive.listPoints().getLast());
         if (history.findLaterGap().isEmpty() && !store.hasOutageBegun()) {
-            checkLaterWrites(values, laterWrites, TagValues.readPoint(archive, lastPoint, List.of(player)).get(player));
+            checkLaterWrites(
+                    values,
+                    laterWrites,
+                    TagValues.readPoint(archive, lastPoint, List.of(player)).get(player));
         }
     }
 
@@ -71,22 +82,30 @@ public final class PlayerRestore {
         if (restoredWrites.length() > firstLaterWrite) {
             throw new InvariantViolation(
                     "RestoredPlayerHasNoLaterWrite",
-                    player + " at time=" + time + " has writes=" + restoredWrites + " with firstLaterWrite=" + firstLaterWrite);
+                    player + " at time=" + time + " has writes=" + restoredWrites + " with firstLaterWrite="
+                            + firstLaterWrite);
         }
     }
 
-    private void checkLaterWrites(TagValues restoredValues, List<DecodedWrite> laterWrites, @Nullable TagValues lastValues) {
+    private void checkLaterWrites(
+            TagValues restoredValues, List<DecodedWrite> laterWrites, @Nullable TagValues lastValues) {
         String walletKey = Trade.getWalletKey(player);
         TagValues values = restoredValues;
         for (DecodedWrite write : laterWrites) {
             TagValues previousValues = values;
             values = values.applyChanges(write.changes());
             if (!write.isTrade() && !values.getFields(walletKey).equals(previousValues.getFields(walletKey))) {
-                throw new InvariantViolation("LaterTradesAreNamed", player + " has traded at sequence=" + write.sequence());
+                throw new InvariantViolation(
+                        "LaterTradesAreNamed", player + " has traded at sequence=" + write.sequence());
             }
         }
-        if (lastValues != null && !lastValues.getFields(walletKey).keySet().stream().allMatch(values.getFields(walletKey)::containsKey)) {
-            throw new InvariantViolation("LaterTradesAreNamed", "the last point has " + lastValues.getFields(walletKey) + ", and the writes after time=" + time + " lead to " + values.getFields(walletKey));
+        if (lastValues != null
+                && !lastValues.getFields(walletKey).keySet().stream()
+                        .allMatch(values.getFields(walletKey)::containsKey)) {
+            throw new InvariantViolation(
+                    "LaterTradesAreNamed",
+                    "the last point has " + lastValues.getFields(walletKey) + ", and the writes after time=" + time
+                            + " lead to " + values.getFields(walletKey));
         }
     }
 }

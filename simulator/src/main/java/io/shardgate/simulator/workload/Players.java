@@ -1,7 +1,5 @@
 package io.shardgate.simulator.workload;
 
-import java.util.Optional;
-
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.PoolNotice;
@@ -21,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -102,12 +101,14 @@ public final class Players {
     }
 
     public List<Player> listWithExtraPlayers() {
-return Stream.concat(allPlayers.stream(), extraPlayers.stream()).toList();
-}
+        return Stream.concat(allPlayers.stream(), extraPlayers.stream()).toList();
+    }
 
-Optional<Player> findOwner(byte[] key) {
-String text = new String(key, StandardCharsets.US_ASCII);
-return listWithExtraPlayers().stream().filter(player -> text.startsWith(player.hashTag)).findFirst();
+    Optional<Player> findOwner(byte[] key) {
+        String text = new String(key, StandardCharsets.US_ASCII);
+        return listWithExtraPlayers().stream()
+                .filter(player -> text.startsWith(player.hashTag))
+                .findFirst();
     }
 
     String generateExpiringId() {
