@@ -11,7 +11,7 @@ import {
 import { findSuggestedTime, generateRequestId, type RequestIdClock } from "./request-ids.js";
 import { encodeBulkStrings, type Reply } from "./resp.js";
 import type { SessionEntries } from "./session-entries.js";
-import { NO_SEQUENCE } from "./token.js";
+import { NO_SEQUENCE, widenIfExact } from "./token.js";
 import { NO_SHARD, type Topology } from "./topology.js";
 
 const MAX_REPLACEMENT_COUNT = 3;
@@ -37,8 +37,9 @@ export class Call {
 
   private readonly shardId: number;
   private readonly sequence: bigint;
-  /** The text that follows `sequence` on a connection with ENTRIES. */
-  private readonly participantEntries: string;
+  /** The session's entries for the participants of a transaction, by shard ID. */
+  private readonly participantEntries: Map<number, bigint> | undefined;
+  private hasSentParticipantEntries = false;
   private readonly isFresh: boolean;
   private readonly invalidationCount: number;
   private requestId = "";
@@ -57,7 +58,7 @@ export class Call {
     this.shardId = this.findShardId(command.hashTag);
     this.invalidationCount = entries.beginCall();
     this.sequence = entries.getSequence(this.shardId);
-    this.participantEntries = command.participantTags.length > 0 ? this.formatParticipantEntries() : "";
+    this.participantEntries = command.participantTags.length > 0 ? this.findParticipantEntries() : undefined;
     this.isFresh = command.isFresh || (this.sequence !== NO_SEQUENCE && !entries.hasOwnEntry(this.shardId));
     if (command.isWrite) {
       this.requestId = command.requestId ?? generateRequestId(context.requestIdClock.getTimeMillis(this.shardId));
@@ -68,10 +69,15 @@ export class Call {
   /** Returns the CALL envelope and the command. */
   encodeRequest(callId: number, nowMillis: number, supportsEntries: boolean): [string, string | Buffer] {
     const remainingMillis = Math.max(0, Math.floor(this.deadlineMillis - nowMillis));
+    this.hasSentParticipantEntries = supportsEntries;
+    let sequenceText = `${supportsEntries ? this.sequence : widenIfExact(this.sequence)}`;
+    if (supportsEntries && this.participantEntries) {
+      for (const [shardId, entry] of this.participantEntries) sequenceText += `,${shardId}=${entry}`;
+    }
     const envelope = [
       "CALL",
       `${callId}`,
-      `${this.sequence}${supportsEntries ? this.participantEntries : ""}`,
+      sequenceText,
       this.isFresh ? "1" : "0",
       this.requestId,
       `${remainingMillis}`,
@@ -131,12 +137,13 @@ export class Call {
     return this.context.topology.findShardId(hashTag, this.entries.importedSplitIds);
   }
 
-  private formatParticipantEntries(): string {
-    return [...new Set(this.command.participantTags.map((hashTag) => this.findShardId(hashTag)))]
-      .filter((shardId) => this.entries.getSequence(shardId) !== NO_SEQUENCE)
-      .slice(0, MAX_PARTICIPANT_COUNT)
-      .map((shardId) => `,${shardId}=${this.entries.getSequence(shardId)}`)
-      .join("");
+  private findParticipantEntries(): Map<number, bigint> {
+    return new Map(
+      [...new Set(this.command.participantTags.map((hashTag) => this.findShardId(hashTag)))]
+        .filter((shardId) => this.entries.getSequence(shardId) !== NO_SEQUENCE)
+        .slice(0, MAX_PARTICIPANT_COUNT)
+        .map((shardId) => [shardId, this.entries.getSequence(shardId)]),
+    );
   }
 
   /** Replaces a generated request ID if `errorText` refuses its time and no attempt can have been applied. */
@@ -168,10 +175,13 @@ export class Call {
     if (shardId === NO_SHARD) return;
     const dropsOtherEntries = encodedSequence < NO_SEQUENCE;
     const sequence = dropsOtherEntries ? -3n - encodedSequence : encodedSequence;
-    if (sequence !== NO_SEQUENCE) this.entries.raiseEntry(shardId, sequence, this.invalidationCount);
+    if (sequence !== NO_SEQUENCE) this.entries.raiseEntry(shardId, sequence, this.sequence, this.invalidationCount);
     else if (hasRevealedState) this.entries.foldEntry(shardId);
     if (!dropsOtherEntries) return;
+    const sentEntries = this.hasSentParticipantEntries ? this.participantEntries : undefined;
+    for (const [participantId, participantSequence] of this.participants ?? []) {
+      this.entries.addParticipant(participantId, participantSequence, sentEntries?.get(participantId));
+    }
     this.entries.invalidateOtherEntries(shardId);
-    for (const participant of this.participants ?? []) this.entries.addParticipant(...participant);
   }
 }

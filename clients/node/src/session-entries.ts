@@ -1,4 +1,4 @@
-import { foldSequence, NO_SEQUENCE, unfoldSequence } from "./token.js";
+import { foldSequence, isExact, maySpanRecovery, NO_SEQUENCE, unfoldSequence } from "./token.js";
 import { getParentId, listAncestorIds, NO_SHARD } from "./topology.js";
 
 const MAX_IDLE_ENTRY_COUNT = 64;
@@ -8,6 +8,12 @@ interface Entry {
   isValid: boolean;
   /** While it is invalid, calls carry it as a folded sequence, because it may precede a transaction or a duplicate. */
   isFolded: boolean;
+  /** The entry is folded, and the session knows of a write whose sequence it lacks. */
+  isOpenEnded?: boolean;
+}
+
+function createOpenEndedEntry(sequence: bigint): Entry {
+  return { sequence, isValid: false, isFolded: true, isOpenEnded: true };
 }
 
 /**
@@ -36,7 +42,7 @@ export class SessionEntries {
         const inherited = sequences.get(ancestorId) ?? NO_SEQUENCE;
         if (!isFolded && inherited > sequence && foldSequence(inherited) !== inherited) sequence = inherited;
       }
-      this.entries.set(shardId, { sequence, isValid: !isFolded, isFolded });
+      this.entries.set(shardId, { sequence, isValid: !isFolded, isFolded, isOpenEnded: isFolded && !isExact(encodedSequence) });
     }
   }
 
@@ -52,7 +58,7 @@ export class SessionEntries {
       this.entries.delete(shardId);
       for (const ancestorId of listAncestorIds(shardId)) {
         const ancestor = this.entries.get(ancestorId);
-        if (ancestor) ancestor.isValid = false;
+        if (ancestor) this.entries.set(ancestorId, createOpenEndedEntry(ancestor.sequence));
       }
     }
   }
@@ -60,34 +66,55 @@ export class SessionEntries {
   getSequence(shardId: number): bigint {
     const entry = this.findNearestEntry(shardId);
     if (entry?.isValid) return entry.sequence;
-    return entry?.isFolded ? foldSequence(entry.sequence) : NO_SEQUENCE;
+    return entry?.isFolded ? foldSequence(entry.sequence, entry.isOpenEnded ?? false) : NO_SEQUENCE;
   }
 
-  /** Adds a folded entry for a participant of the session's transaction, unless an older entry covers that shard. */
-  addParticipant(shardId: number, sequence: bigint): void {
-    if ((this.findNearestEntry(shardId)?.sequence ?? NO_SEQUENCE) !== NO_SEQUENCE) return;
-    this.replaceEntry(shardId, { sequence, isValid: false, isFolded: true });
+  /**
+   * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most `sequence`.
+   * An entry rises to that only if the shard has accepted it, as the `sentEntry` of this call.
+   */
+  addParticipant(shardId: number, sequence: bigint, sentEntry: bigint | undefined): void {
+    if (sentEntry === this.getSequence(shardId)) this.replaceEntry(shardId, createOpenEndedEntry(sequence));
+    const descendantIds = [...this.entries.keys()].filter((entryId) => listAncestorIds(entryId).includes(shardId));
+    for (const entryId of [...descendantIds, shardId]) this.setOpenEndedEntry(entryId, sequence);
   }
 
   hasOwnEntry(shardId: number): boolean {
     return this.entries.has(shardId);
   }
 
-  raiseEntry(shardId: number, sequence: bigint, invalidationCountAtBegin: number): void {
+  /** Records the `newEntry` of the reply to a call that has carried `sentEntry`. */
+  raiseEntry(shardId: number, newEntry: bigint, sentEntry: bigint, invalidationCountAtBegin: number): void {
+    const isFolded = isExact(newEntry);
+    const sequence = isFolded ? unfoldSequence(newEntry) : newEntry;
     const source = this.findNearestEntry(shardId);
+    if (
+      source &&
+      source.sequence !== NO_SEQUENCE &&
+      sequence !== sentEntry &&
+      maySpanRecovery(source.sequence, sequence) &&
+      this.getSequence(shardId) !== sentEntry
+    ) {
+      // No shard has seen both sequences, so the higher one could hide the loss of the lower.
+      this.setOpenEndedEntry(shardId, sequence);
+      this.invalidationCount++;
+      return;
+    }
+    if (isFolded) this.invalidationCount++;
     const isOutdated = invalidationCountAtBegin < this.lastDropCount && !this.hasOwnEntry(shardId);
     const isCurrent = invalidationCountAtBegin === this.invalidationCount;
     this.replaceEntry(shardId, {
       sequence: source && source.sequence > sequence ? source.sequence : sequence,
-      isValid: isCurrent || (!isOutdated && (source?.isValid ?? true)),
-      isFolded: !isCurrent && (isOutdated || (source?.isFolded ?? false)),
+      isValid: isCurrent || (!isOutdated && !isFolded && (source?.isValid ?? true)),
+      isFolded: !isCurrent && (isOutdated || isFolded || (source?.isFolded ?? false)),
+      isOpenEnded: !isCurrent && (source?.isOpenEnded ?? false),
     });
   }
 
   /** Makes the next read fresh. The sequence stays, so that the shard can refuse it after a forced recovery. */
   foldEntry(shardId: number): void {
     const sequence = this.findNearestEntry(shardId)?.sequence ?? NO_SEQUENCE;
-    this.replaceEntry(shardId, { sequence, isValid: false, isFolded: true });
+    this.replaceEntry(shardId, createOpenEndedEntry(sequence));
     this.invalidationCount++;
   }
 
@@ -109,6 +136,12 @@ export class SessionEntries {
 
   exportSequences(): Map<number, bigint> {
     return new Map([...this.entries.keys()].map((shardId) => [shardId, this.getSequence(shardId)]));
+  }
+
+  private setOpenEndedEntry(shardId: number, maxSequence: bigint): void {
+    const sequence = this.findNearestEntry(shardId)?.sequence ?? NO_SEQUENCE;
+    const isLowered = sequence === NO_SEQUENCE || sequence > maxSequence;
+    this.replaceEntry(shardId, createOpenEndedEntry(isLowered ? maxSequence : sequence));
   }
 
   private replaceEntry(shardId: number, entry: Entry): void {

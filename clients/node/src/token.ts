@@ -1,19 +1,40 @@
 // A token is base64url of: format version (1 byte), cluster ID (8), two varints for each entry, CRC32C (4).
+// An exact entry is written as an open-ended one whose shard ID has a redundant last byte.
 import { NotAppliedError } from "./errors.js";
 import { listAncestorIds, SHARD_ID_LIMIT } from "./topology.js";
 
 export const NO_SEQUENCE = -1n;
 
-/** The high byte of a folded sequence. It makes a read fresh, and its shard refuses it after a later forced recovery. */
+/** A forced recovery continues at least this far above each lost write. */
+const MIN_RECOVERY_GAP = 1n << 22n;
+
+/** The high byte of an open-ended folded sequence. It makes a read fresh, and its shard refuses it after any later forced recovery. */
 const FOLDED_PREFIX = 0x51n << 56n;
 
+/** The high byte of an exact folded sequence. It makes a read fresh, and its shard refuses it only if that sequence is lost. */
+const EXACT_PREFIX = 0x52n << 56n;
+
+export function isExact(sequence: bigint): boolean {
+  return sequence >> 56n === EXACT_PREFIX >> 56n;
+}
+
 export function unfoldSequence(sequence: bigint): bigint {
-  return sequence >> 56n === FOLDED_PREFIX >> 56n ? sequence - FOLDED_PREFIX : sequence;
+  return sequence >> 56n === FOLDED_PREFIX >> 56n || isExact(sequence) ? BigInt.asUintN(56, sequence) : sequence;
 }
 
 /** Returns an entry that a router has folded unchanged. */
-export function foldSequence(sequence: bigint): bigint {
-  return sequence >> 56n === 0n ? FOLDED_PREFIX + sequence : sequence;
+export function foldSequence(sequence: bigint, isOpenEnded = true): bigint {
+  return sequence >> 56n === 0n ? (isOpenEnded ? FOLDED_PREFIX : EXACT_PREFIX) + sequence : sequence;
+}
+
+/** Returns the open-ended form of an exact entry, which earlier releases understand, and any other entry unchanged. */
+export function widenIfExact(sequence: bigint): bigint {
+  return isExact(sequence) ? foldSequence(unfoldSequence(sequence)) : sequence;
+}
+
+/** Returns whether a forced recovery may have lost the lower of two sequences of a shard, and issued the higher. */
+export function maySpanRecovery(first: bigint, second: bigint): boolean {
+  return first - second >= MIN_RECOVERY_GAP || second - first >= MIN_RECOVERY_GAP;
 }
 
 const FORMAT_VERSION = 1;
@@ -28,7 +49,7 @@ export function encodeToken(clusterId: bigint, sequences: Map<number, bigint>): 
   const omittedIds: number[] = [];
   let byteCount = 0;
   for (const [shardId, sequence] of [...sequences].reverse()) {
-    const bytes = sequence === NO_SEQUENCE ? [] : [BigInt(shardId), sequence].flatMap(encodeVarint);
+    const bytes = sequence === NO_SEQUENCE ? [] : encodeEntry(shardId, sequence);
     byteCount += bytes.length;
     if (bytes.length > 0 && byteCount <= MAX_ENTRY_BYTES) encodedEntries.set(shardId, bytes);
     else omittedIds.push(shardId);
@@ -66,15 +87,25 @@ export function parseToken(clusterId: bigint, text: string): Map<number, bigint>
     }
   };
   while (offset < end) {
+    const entryOffset = offset;
     const shardId = readVarint();
+    const isPadded = offset > entryOffset + 1 && token[offset - 1] === 0;
     requireToken(shardId < SHARD_ID_LIMIT, `has invalid shardId=${shardId}`);
-    sequences.set(Number(shardId), readVarint());
+    const sequence = readVarint();
+    const value = unfoldSequence(sequence);
+    sequences.set(Number(shardId), isPadded && value !== sequence ? foldSequence(value, false) : sequence);
   }
   return sequences;
 }
 
 function requireToken(isValid: boolean, reason: string): void {
   if (!isValid) throw new NotAppliedError(`BADTOKEN token ${reason}`);
+}
+
+function encodeEntry(shardId: number, sequence: bigint): number[] {
+  const idBytes = encodeVarint(BigInt(shardId));
+  const paddedBytes = isExact(sequence) ? [...idBytes.map((byte) => byte | 0x80), 0] : idBytes;
+  return [...paddedBytes, ...encodeVarint(widenIfExact(sequence))];
 }
 
 function encodeVarint(value: bigint): number[] {

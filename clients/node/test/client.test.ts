@@ -4,7 +4,7 @@ import { inspect } from "node:util";
 import { createCommandFromList } from "../src/command.js";
 import { type ClientSettings, commands, connectToCluster, decoders, Transaction } from "../src/index.js";
 import { SessionEntries } from "../src/session-entries.js";
-import { encodeToken, NO_SEQUENCE, parseToken } from "../src/token.js";
+import { encodeToken, foldSequence, NO_SEQUENCE, parseToken } from "../src/token.js";
 import { startFakeRouter } from "./fake-router.js";
 
 async function connectClient(context: TestContext, settings: ClientSettings) {
@@ -112,9 +112,9 @@ test("a child's entry is dropped only together with its parent's", () => {
     ]),
   );
   entries.beginCall();
-  for (let shardId = 1; shardId < 64; shardId++) entries.raiseEntry(shardId, 1n, 0);
+  for (let shardId = 1; shardId < 64; shardId++) entries.raiseEntry(shardId, 1n, NO_SEQUENCE, 0);
   entries.endCall();
-  assert.equal(entries.getSequence(16384), NO_SEQUENCE);
+  assert.equal(entries.getSequence(16384), foldSequence(5n));
   assert.equal(parseToken(1n, encodeToken(1n, new Map([[0, 5n]]).set(16384, NO_SEQUENCE))).size, 0);
 });
 

@@ -67,7 +67,10 @@ async function runScenario(context: TestContext, lines: string[]): Promise<void>
 }
 
 for (const scenario of readTestData("call-scenarios.txt").split("\nscenario ").slice(1)) {
-  const text = scenario.replace(/\bf(\d+)/g, (_, value) => String(foldSequence(BigInt(value))));
+  const text = scenario.replace(/(-?)\b([ef])(\d+)/g, (_, sign, kind, value) => {
+    const sequence = foldSequence(BigInt(value), kind === "f");
+    return String(sign ? -3n - sequence : sequence);
+  });
   const [title, ...lines] = text.trim().split("\n");
   test(title, { timeout: 120_000 }, (context) => runScenario(context, lines));
 }

@@ -15,7 +15,7 @@ from ._errors import (
 )
 from ._request_ids import RequestIdClock, find_suggested_time, generate_request_id
 from ._session_entries import SessionEntries
-from ._token import NO_SEQUENCE
+from ._token import NO_SEQUENCE, widen_if_exact
 from ._topology import NO_SHARD, Topology
 
 _MAX_REPLACEMENT_COUNT = 3
@@ -64,8 +64,9 @@ class Call:
         self._shard_id = shard_id = self._find_shard_id(command.hash_tag)
         self._invalidation_count = entries.begin_call()
         self._sequence = entries.get_sequence(shard_id)
-        # The text that follows the sequence on a connection with ENTRIES.
-        self._participant_entries = self._format_participant_entries() if command.participant_tags else ""
+        # The session's entries for the participants of a transaction, by shard ID.
+        self._participant_entries = self._find_participant_entries() if command.participant_tags else {}
+        self._has_sent_participant_entries = False
         self._is_fresh = command.is_fresh or (self._sequence != NO_SEQUENCE and not entries.has_own_entry(shard_id))
         self._request_id = ""
         if command.is_write:
@@ -75,7 +76,10 @@ class Call:
 
     def encode_request(self, call_id: int, now: float, supports_entries: bool) -> bytes:
         remaining_millis = max(0, int((self.deadline - now) * 1000))
-        sequence = f"{self._sequence}{self._participant_entries}" if supports_entries else self._sequence
+        self._has_sent_participant_entries = supports_entries
+        sequence = str(self._sequence if supports_entries else widen_if_exact(self._sequence))
+        if supports_entries and self._participant_entries:
+            sequence += "".join(f",{shard_id}={entry}" for shard_id, entry in self._participant_entries.items())
         envelope = (b"CALL", call_id, sequence, int(self._is_fresh), self._request_id, remaining_millis)
         # The type stub of hiredis declares a tuple of one element.
         request: bytes = pack_command(envelope + self._command.arguments)  # type: ignore[arg-type]
@@ -118,11 +122,11 @@ class Call:
     def _find_shard_id(self, hash_tag: bytes) -> int:
         return self._context.topology.find_shard_id(hash_tag, self._entries.imported_split_ids)
 
-    def _format_participant_entries(self) -> str:
+    def _find_participant_entries(self) -> dict[int, int]:
         shard_ids = map(self._find_shard_id, self._command.participant_tags)
         sequences = {shard_id: self._entries.get_sequence(shard_id) for shard_id in shard_ids}
-        entries = [f",{shard_id}={sequence}" for shard_id, sequence in sequences.items() if sequence != NO_SEQUENCE]
-        return "".join(entries[:_MAX_PARTICIPANT_COUNT])
+        entries = [(shard_id, sequence) for shard_id, sequence in sequences.items() if sequence != NO_SEQUENCE]
+        return dict(entries[:_MAX_PARTICIPANT_COUNT])
 
     def _replace_request_id(self, error_text: str) -> bool:
         """Replaces a generated request ID if error_text refuses its time and no attempt can have been applied."""
@@ -161,10 +165,11 @@ class Call:
         drops_other_entries = encoded_sequence < NO_SEQUENCE
         sequence = -3 - encoded_sequence if drops_other_entries else encoded_sequence
         if sequence != NO_SEQUENCE:
-            self._entries.raise_entry(shard_id, sequence, self._invalidation_count)
+            self._entries.raise_entry(shard_id, sequence, self._sequence, self._invalidation_count)
         elif has_revealed_state:
             self._entries.fold_entry(shard_id)
         if drops_other_entries:
+            sent_entries = self._participant_entries if self._has_sent_participant_entries else {}
+            for participant_id, participant_sequence in self._participants:
+                self._entries.add_participant(participant_id, participant_sequence, sent_entries.get(participant_id))
             self._entries.invalidate_other_entries(shard_id)
-            for participant in self._participants:
-                self._entries.add_participant(*participant)

@@ -1,6 +1,6 @@
 from dataclasses import dataclass
 
-from ._token import NO_SEQUENCE, fold_sequence, unfold_sequence
+from ._token import MIN_RECOVERY_GAP, NO_SEQUENCE, fold_sequence, is_exact, unfold_sequence
 from ._topology import list_ancestor_ids
 
 _MAX_IDLE_ENTRY_COUNT = 64
@@ -12,6 +12,12 @@ class _Entry:
     is_valid: bool
     # While it is invalid, calls carry it as a folded sequence, because it may precede a transaction or a duplicate.
     is_folded: bool = False
+    # The entry is folded, and the session knows of a write whose sequence it lacks.
+    is_open_ended: bool = False
+
+
+def _create_open_ended_entry(sequence: int) -> _Entry:
+    return _Entry(sequence, is_valid=False, is_folded=True, is_open_ended=True)
 
 
 class SessionEntries:
@@ -40,7 +46,8 @@ class SessionEntries:
                 inherited = sequences.get(ancestor_id, NO_SEQUENCE)
                 if not is_folded and inherited > sequence and fold_sequence(inherited) != inherited:
                     sequence = inherited
-            self._entries[shard_id] = _Entry(sequence, not is_folded, is_folded)
+            is_open_ended = is_folded and not is_exact(encoded_sequence)
+            self._entries[shard_id] = _Entry(sequence, not is_folded, is_folded, is_open_ended)
 
     def begin_call(self) -> int:
         """Returns the value to pass to raise_entry with the call's reply."""
@@ -54,40 +61,61 @@ class SessionEntries:
         for shard_id in list(self._entries)[:-_MAX_IDLE_ENTRY_COUNT]:
             del self._entries[shard_id]
             for ancestor_id in self._entries.keys() & list_ancestor_ids(shard_id):
-                self._entries[ancestor_id].is_valid = False
+                self._entries[ancestor_id] = _create_open_ended_entry(self._entries[ancestor_id].sequence)
 
     def get_sequence(self, shard_id: int) -> int:
         entry = self._find_nearest_entry(shard_id)
         if entry and entry.is_valid:
             return entry.sequence
-        return fold_sequence(entry.sequence) if entry and entry.is_folded else NO_SEQUENCE
+        if entry and entry.is_folded:
+            return fold_sequence(entry.sequence, is_open_ended=entry.is_open_ended)
+        return NO_SEQUENCE
 
-    def add_participant(self, shard_id: int, sequence: int) -> None:
-        """Adds a folded entry for a participant of the session's transaction, unless an older entry covers it."""
-        entry = self._find_nearest_entry(shard_id)
-        if entry is None or entry.sequence == NO_SEQUENCE:
-            self._entries.pop(shard_id, None)
-            self._entries[shard_id] = _Entry(sequence, False, True)
+    def add_participant(self, shard_id: int, sequence: int, sent_entry: int | None) -> None:
+        """Makes the entries of all slots of a participant of the session's transaction open-ended.
+
+        Each is then at most sequence. It rises to that only if the shard has accepted it, as this call's sent_entry.
+        """
+        if sent_entry == self.get_sequence(shard_id):
+            self._entries[shard_id] = _create_open_ended_entry(sequence)
+        descendant_ids = [entry_id for entry_id in self._entries if shard_id in list_ancestor_ids(entry_id)]
+        for entry_id in (*descendant_ids, shard_id):
+            self._set_open_ended_entry(entry_id, sequence)
 
     def has_own_entry(self, shard_id: int) -> bool:
         return shard_id in self._entries
 
-    def raise_entry(self, shard_id: int, sequence: int, invalidation_count_at_begin: int) -> None:
+    def raise_entry(self, shard_id: int, new_entry: int, sent_entry: int, invalidation_count_at_begin: int) -> None:
+        """Records the new_entry of the reply to a call that has carried sent_entry."""
+        is_folded = is_exact(new_entry)
+        sequence = unfold_sequence(new_entry) if is_folded else new_entry
+        source = self._find_nearest_entry(shard_id) or _Entry(NO_SEQUENCE, True)
+        if (
+            source.sequence != NO_SEQUENCE
+            and abs(source.sequence - sequence) >= MIN_RECOVERY_GAP
+            and sent_entry not in (sequence, self.get_sequence(shard_id))
+        ):
+            # No shard has seen both sequences, so the higher one could hide the loss of the lower.
+            self._set_open_ended_entry(shard_id, sequence)
+            self._invalidation_count += 1
+            return
         entry = self._entries.pop(shard_id, None)
         if entry is None:
-            source = self._find_nearest_entry(shard_id) or _Entry(NO_SEQUENCE, True)
-            is_outdated = invalidation_count_at_begin < self._last_drop_count
-            entry = _Entry(source.sequence, source.is_valid and not is_outdated, source.is_folded or is_outdated)
+            entry = _Entry(source.sequence, source.is_valid, source.is_folded, source.is_open_ended)
+            is_folded |= invalidation_count_at_begin < self._last_drop_count
+        self._invalidation_count += is_exact(new_entry)
         entry.sequence = max(entry.sequence, sequence)
-        entry.is_valid |= invalidation_count_at_begin == self._invalidation_count
-        entry.is_folded &= not entry.is_valid
+        if invalidation_count_at_begin == self._invalidation_count:
+            entry.is_valid, entry.is_folded, entry.is_open_ended = True, False, False
+        elif is_folded:
+            entry.is_valid, entry.is_folded = False, True
         self._entries[shard_id] = entry
 
     def fold_entry(self, shard_id: int) -> None:
         """Makes the next read fresh. The sequence stays, so that the shard can refuse it after a forced recovery."""
         source = self._find_nearest_entry(shard_id)
         self._entries.pop(shard_id, None)
-        self._entries[shard_id] = _Entry(source.sequence if source else NO_SEQUENCE, False, True)
+        self._entries[shard_id] = _create_open_ended_entry(source.sequence if source else NO_SEQUENCE)
         self._invalidation_count += 1
 
     def invalidate_other_entries(self, kept_shard_id: int) -> None:
@@ -104,6 +132,12 @@ class SessionEntries:
 
     def export_sequences(self) -> dict[int, int]:
         return {shard_id: self.get_sequence(shard_id) for shard_id in self._entries}
+
+    def _set_open_ended_entry(self, shard_id: int, max_sequence: int) -> None:
+        source = self._find_nearest_entry(shard_id)
+        sequence = min(source.sequence, max_sequence) if source and source.sequence != NO_SEQUENCE else max_sequence
+        self._entries.pop(shard_id, None)
+        self._entries[shard_id] = _create_open_ended_entry(sequence)
 
     def _find_nearest_entry(self, shard_id: int) -> _Entry | None:
         return self._entries.get(shard_id) or next(

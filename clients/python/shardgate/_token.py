@@ -1,4 +1,7 @@
-"""A token is base64url of: format version (1 byte), cluster ID (8), two varints for each entry, CRC32C (4)."""
+"""A token is base64url of: format version (1 byte), cluster ID (8), two varints for each entry, CRC32C (4).
+
+An exact entry is written as an open-ended one whose shard ID has a redundant last byte.
+"""
 
 import base64
 import re
@@ -15,23 +18,36 @@ _HEADER = struct.Struct(">Bq")
 _CHECKSUM_BYTES = 4
 _MAX_ENTRY_BYTES = _MAX_TEXT_LENGTH // 4 * 3 - _HEADER.size - _CHECKSUM_BYTES
 _VARINT = re.compile(rb"[\x80-\xff]{0,8}[\x00-\x7f]")
-# The high byte of a folded sequence. It makes a read fresh, and its shard refuses it after a later forced recovery.
+# The high byte of an open-ended folded sequence. It makes a read fresh, and any later forced recovery refuses it.
 _FOLDED_PREFIX = 0x51 << 56
+# The high byte of an exact folded sequence. It makes a read fresh, and is refused only if that sequence is lost.
+_EXACT_PREFIX = 0x52 << 56
+# A forced recovery continues at least this far above each lost write.
+MIN_RECOVERY_GAP = 1 << 22
 
 
-def fold_sequence(sequence: int) -> int:
+def is_exact(sequence: int) -> bool:
+    return sequence >> 56 == _EXACT_PREFIX >> 56
+
+
+def fold_sequence(sequence: int, *, is_open_ended: bool = True) -> int:
     """Returns an entry that a router has folded unchanged."""
-    return _FOLDED_PREFIX + sequence if sequence >> 56 == 0 else sequence
+    return (_FOLDED_PREFIX if is_open_ended else _EXACT_PREFIX) + sequence if sequence >> 56 == 0 else sequence
 
 
 def unfold_sequence(sequence: int) -> int:
-    return sequence - _FOLDED_PREFIX if sequence >> 56 == _FOLDED_PREFIX >> 56 else sequence
+    return sequence % (1 << 56) if sequence >> 56 == _FOLDED_PREFIX >> 56 or is_exact(sequence) else sequence
+
+
+def widen_if_exact(sequence: int) -> int:
+    """Returns the open-ended form of an exact entry, which earlier releases understand, and any other unchanged."""
+    return fold_sequence(unfold_sequence(sequence)) if is_exact(sequence) else sequence
 
 
 def encode_token(cluster_id: int, sequences: dict[int, int]) -> str:
     """Keeps the last sequences that fit. A shard that is omitted or has NO_SEQUENCE also removes its ancestors."""
     entries = {
-        shard_id: b"" if sequence == NO_SEQUENCE else _encode_varint(shard_id) + _encode_varint(sequence)
+        shard_id: b"" if sequence == NO_SEQUENCE else _encode_entry(shard_id, sequence)
         for shard_id, sequence in sequences.items()
     }
     byte_count = 0
@@ -61,14 +77,25 @@ def parse_token(cluster_id: int, text: str) -> dict[int, int]:
     varints = _VARINT.findall(content, _HEADER.size)
     _require_token(len(varints) % 2 == 0 and b"".join(varints) == content[_HEADER.size :], "has a malformed entry")
     values = [sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint)) for varint in varints]
-    for shard_id in values[::2]:
+    sequences = {}
+    for id_bytes, shard_id, sequence in zip(varints[::2], values[::2], values[1::2], strict=True):
         _require_token(shard_id < SHARD_ID_LIMIT, f"has invalid {shard_id=}")
-    return dict(zip(values[::2], values[1::2], strict=True))
+        value = unfold_sequence(sequence)
+        is_padded = len(id_bytes) > 1 and id_bytes[-1] == 0
+        sequences[shard_id] = fold_sequence(value, is_open_ended=False) if is_padded and value != sequence else sequence
+    return sequences
 
 
 def _require_token(is_valid: bool, reason: str) -> None:
     if not is_valid:
         raise NotAppliedError(f"BADTOKEN token {reason}")
+
+
+def _encode_entry(shard_id: int, sequence: int) -> bytes:
+    id_bytes = _encode_varint(shard_id)
+    if is_exact(sequence):
+        id_bytes = bytes(byte | 0x80 for byte in id_bytes) + b"\0"
+    return id_bytes + _encode_varint(widen_if_exact(sequence))
 
 
 def _encode_varint(value: int) -> bytes:

@@ -23,7 +23,7 @@ from shardgate import (
     decoders,
 )
 from shardgate._session_entries import SessionEntries
-from shardgate._token import NO_SEQUENCE, encode_token, parse_token
+from shardgate._token import NO_SEQUENCE, encode_token, fold_sequence, parse_token
 
 from .fake_router import CLUSTER_ID_WITH_POOLS, FakeRouterTestCase, create_settings
 
@@ -163,9 +163,9 @@ class ClientTest(FakeRouterTestCase):
         entries = SessionEntries({16384: 9, 0: 5})
         entries.begin_call()
         for shard_id in range(1, 64):
-            entries.raise_entry(shard_id, 1, 0)
+            entries.raise_entry(shard_id, 1, NO_SEQUENCE, 0)
         entries.end_call()
-        self.assertEqual(entries.get_sequence(16384), NO_SEQUENCE)
+        self.assertEqual(entries.get_sequence(16384), fold_sequence(5))
         self.assertEqual(parse_token(1, encode_token(1, {0: 5, 16384: NO_SEQUENCE})), {})
 
     def test_an_enum_member_is_sent_as_its_value(self) -> None:

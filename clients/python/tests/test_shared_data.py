@@ -36,10 +36,15 @@ async def execute_call(session: AsyncSession, request_id: str, *arguments: str) 
         return f"{type(error).__name__} {error.error_code}"
 
 
+def format_folded_sequence(match: re.Match[str]) -> str:
+    sequence = fold_sequence(int(match[3]), is_open_ended=match[2] == "f")
+    return str(-3 - sequence if match[1] else sequence)
+
+
 class SharedDataTest(FakeRouterTestCase):
     async def test_calls_follow_the_scenarios(self) -> None:
         for scenario in (DATA_DIRECTORY / "call-scenarios.txt").read_text().split("\nscenario ")[1:]:
-            text = re.sub(r"\bf(\d+)", lambda match: str(fold_sequence(int(match[1]))), scenario)
+            text = re.sub(r"(-?)\b([ef])(\d+)", format_folded_sequence, scenario)
             title, *lines = text.strip().splitlines()
             with self.subTest(title):
                 await self.run_scenario(lines)

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.shardgate.protocol.CallSequences;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RequestIds;
@@ -15,10 +16,8 @@ import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.DataCommand;
 import java.lang.System.Logger.Level;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -72,13 +71,14 @@ final class Call<T extends @Nullable Object> {
     private final AtomicInteger inFlightCount;
     private final long sequence;
 
-    /** The {@code sequence} argument with the entries of a transaction's participants, if the session has any. */
-    private final byte @Nullable [] entryList;
+    /** The session's entries for the participants of a transaction, by shard ID. */
+    private final Map<Integer, Long> participantEntries;
 
     private final boolean isFresh;
     private final int invalidationCount;
     private byte[] requestId;
     private int replacementCount;
+    private volatile boolean hasSentParticipantEntries;
     private @Nullable Map<Integer, Long> participantSequences;
 
     /** {@code inFlightCount} already counts this call, and is decremented when it finishes. */
@@ -103,7 +103,7 @@ final class Call<T extends @Nullable Object> {
             int entryShardId = findEntryShardId(shardId, command.data);
             sequence = entries.getSequence(entryShardId);
             isFresh = command.isFresh || (sequence != NO_SEQUENCE && !isWrite() && entries.isInherited(entryShardId));
-            entryList = formatEntryList(entryShardId);
+            participantEntries = findParticipantEntries(entryShardId);
         }
         requestId = selectRequestId();
     }
@@ -115,37 +115,33 @@ final class Call<T extends @Nullable Object> {
                 ClusterIdentity.getFirstStep(data).slot());
     }
 
-    private byte @Nullable [] formatEntryList(int homeShardId) {
+    private Map<Integer, Long> findParticipantEntries(int homeShardId) {
         DataCommand data = command.data;
         if (data.steps().size() < 2
                 || (data.slot() != DataCommand.MULTIPLE_SLOTS
                         && !identity.getPools().hasPools())) {
-            return null;
+            return Map.of();
         }
         int homeSlot = ClusterIdentity.getFirstStep(data).slot();
-        Set<Integer> shardIds = new LinkedHashSet<>();
+        Map<Integer, Long> entriesByShardId = new LinkedHashMap<>();
         for (DataCommand step : data.steps()) {
             int stepShardId = findEntryShardId(identity.findShardId(step), step);
+            long entry = entries.getSequence(stepShardId);
+            // The router refuses a transaction with more participants.
             if ((stepShardId != homeShardId || step.slot() != homeSlot)
-                    && entries.getSequence(stepShardId) != NO_SEQUENCE) {
-                shardIds.add(stepShardId);
+                    && entry != NO_SEQUENCE
+                    && entriesByShardId.size() < Limits.MAX_TXN_SLOTS - 1) {
+                entriesByShardId.put(stepShardId, entry);
             }
         }
-        // The router refuses a transaction with more participants.
-        return shardIds.isEmpty()
-                ? null
-                : shardIds.stream()
-                        .limit(Limits.MAX_TXN_SLOTS - 1)
-                        .map(id -> id + "=" + entries.getSequence(id))
-                        .collect(Collectors.joining(",", sequence + ",", ""))
-                        .getBytes(US_ASCII);
+        return entriesByShardId;
     }
 
     /** The session gets the entry together with the reply, which folds its other entries. */
     void addParticipant(int participantShardId, long participantSequence) {
         synchronized (entries) {
             participantSequences = participantSequences == null ? new LinkedHashMap<>() : participantSequences;
-            participantSequences.putIfAbsent(participantShardId, participantSequence);
+            participantSequences.merge(participantShardId, participantSequence, Math::min);
         }
     }
 
@@ -168,10 +164,15 @@ final class Call<T extends @Nullable Object> {
         output.writeArrayHeader(ENVELOPE_ARGUMENT_COUNT + (long) arguments.length)
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
-        if (supportsEntries && entryList != null) {
-            output.writeBulkString(entryList);
+        if (!participantEntries.isEmpty()) {
+            hasSentParticipantEntries = supportsEntries;
+        }
+        if (hasSentParticipantEntries) {
+            output.writeBulkString(participantEntries.entrySet().stream()
+                    .map(entry -> entry.getKey() + "=" + entry.getValue())
+                    .collect(Collectors.joining(",", sequence + ",", "")));
         } else {
-            writeDecimal(sequence, output, digits);
+            writeDecimal(supportsEntries ? sequence : FoldedSequences.widenIfExact(sequence), output, digits);
         }
         output.writeBulkString(isFresh ? TRUE : FALSE).writeBulkString(requestId);
         writeDecimal(Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())), output, digits);
@@ -344,13 +345,15 @@ final class Call<T extends @Nullable Object> {
         if (isEntryInvalid) {
             entries.foldEntry(entryShardId);
         } else if (newSequence != NO_SEQUENCE) {
-            entries.raiseEntry(entryShardId, newSequence, invalidationCount);
+            entries.raiseEntry(entryShardId, newSequence, sequence, invalidationCount);
         }
         if (CallSequences.dropsOtherEntries(encodedSequence)) {
-            entries.invalidateOtherEntries(entryShardId);
             if (participantSequences != null) {
-                participantSequences.forEach(entries::addParticipant);
+                Map<Integer, Long> sentEntries = hasSentParticipantEntries ? participantEntries : Map.of();
+                participantSequences.forEach((id, participantSequence) ->
+                        entries.addParticipant(id, participantSequence, sentEntries.getOrDefault(id, NO_SEQUENCE)));
             }
+            entries.invalidateOtherEntries(entryShardId);
         }
     }
 

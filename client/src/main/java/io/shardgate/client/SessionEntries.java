@@ -9,6 +9,7 @@ import io.shardgate.protocol.command.PoolTable;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The {@code (shard, sequence)} entries of one session, least recently raised first. Not thread-safe.
@@ -19,7 +20,7 @@ import java.util.Set;
  * reply, and becomes valid through the reply to a call that began after the invalidation.
  *
  * <p>An entry that may precede a transaction or a duplicate write is invalid and <em>folded</em>: calls carry it as a {@link FoldedSequences folded sequence}, so
- * that its shard can still refuse it after a forced recovery.
+ * that its shard can still refuse it after a forced recovery. It is exact, unless the session knows of a write whose sequence it lacks.
  *
  * <p>A child without an entry has that of its nearest ancestor, valid or not. An entry is evicted only together with its ancestors.
  */
@@ -29,6 +30,7 @@ final class SessionEntries {
 
     private static final long INVALID_FLAG = 1L << 32;
     private static final long FOLDED_FLAGS = INVALID_FLAG | 1L << 33;
+    private static final long OPEN_ENDED_FLAGS = FOLDED_FLAGS | 1L << 34;
     private static final long[] EMPTY = {};
 
     /** Two elements for each entry: the shard ID with its flag, and the sequence. */
@@ -76,24 +78,37 @@ final class SessionEntries {
         return index < 0 ? NO_SEQUENCE : encodeSequence(index);
     }
 
-    /** Adds a folded entry for a participant of the session's transaction, unless an older entry covers that shard. */
-    void addParticipant(int shardId, long sequence) {
-        int nearestIndex = findNearestEntry(shardId);
-        if (nearestIndex < 0 || elements[nearestIndex + 1] == NO_SEQUENCE) {
-            setFoldedEntry(shardId, sequence);
+    /**
+     * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most {@code sequence}. An entry
+     * rises to that only if the shard has accepted it, as the {@code sentEntry} of this call.
+     */
+    void addParticipant(int shardId, long sequence, long sentEntry) {
+        if (sentEntry != NO_SEQUENCE && sentEntry == getSequence(shardId)) {
+            int index = moveEntryToEnd(shardId);
+            elements[index + 1] = sequence;
         }
+        IntStream.range(0, elementCount / 2)
+                .mapToObj(entryIndex -> (int) elements[2 * entryIndex])
+                .filter(entryId -> ShardIds.containsShard(shardId, entryId))
+                .toList()
+                .forEach(entryId -> setOpenEndedEntry(entryId, sequence));
+        setOpenEndedEntry(shardId, sequence);
     }
 
-    private void setFoldedEntry(int shardId, long sequence) {
+    private void setOpenEndedEntry(int shardId, long maxSequence) {
         int index = moveEntryToEnd(shardId);
-        elements[index] |= FOLDED_FLAGS;
-        elements[index + 1] = sequence;
+        elements[index] |= OPEN_ENDED_FLAGS;
+        if (elements[index + 1] == NO_SEQUENCE || elements[index + 1] > maxSequence) {
+            elements[index + 1] = maxSequence;
+        }
     }
 
     private long encodeSequence(int index) {
         long sequence = elements[index + 1];
         if ((elements[index] & FOLDED_FLAGS) == FOLDED_FLAGS && sequence != NO_SEQUENCE) {
-            return FoldedSequences.foldSequence(sequence);
+            return (elements[index] & OPEN_ENDED_FLAGS) == OPEN_ENDED_FLAGS
+                    ? FoldedSequences.foldSequence(sequence)
+                    : FoldedSequences.foldExactly(sequence);
         }
         return (elements[index] & INVALID_FLAG) != 0 ? NO_SEQUENCE : sequence;
     }
@@ -103,12 +118,26 @@ final class SessionEntries {
         return !ShardIds.isRoot(shardId) && findEntry(shardId) < 0;
     }
 
-    void raiseEntry(int shardId, long sequence, int invalidationCountAtBegin) {
+    /** Records the {@code newEntry} of the reply to a call that has carried {@code sentEntry}. */
+    void raiseEntry(int shardId, long newEntry, long sentEntry, int invalidationCountAtBegin) {
+        boolean isFolded = FoldedSequences.isExact(newEntry);
+        long sequence = isFolded ? FoldedSequences.unfoldSequence(newEntry) : newEntry;
         boolean isOutdated = invalidationCountAtBegin - lastDropCount < 0 && findEntry(shardId) < 0;
         int index = moveEntryToEnd(shardId);
-        elements[index] |= isOutdated ? FOLDED_FLAGS : 0;
+        if (encodeSequence(index) != sentEntry
+                && sequence != sentEntry
+                && elements[index + 1] != NO_SEQUENCE
+                && FoldedSequences.maySpanRecovery(elements[index + 1], sequence)) {
+            // No shard has seen both sequences, so the higher one could hide the loss of the lower.
+            setOpenEndedEntry(shardId, sequence);
+            invalidationCount++;
+            return;
+        }
+        elements[index] |= isOutdated || isFolded ? FOLDED_FLAGS : 0;
         elements[index + 1] = Math.max(elements[index + 1], sequence);
-        if (invalidationCountAtBegin == invalidationCount) {
+        if (isFolded) {
+            invalidationCount++;
+        } else if (invalidationCountAtBegin == invalidationCount) {
             elements[index] = shardId;
         }
     }
@@ -116,7 +145,7 @@ final class SessionEntries {
     /** Makes the next read of the shard fresh, which sees everything that the session has seen so far. */
     void foldEntry(int shardId) {
         int index = moveEntryToEnd(shardId);
-        elements[index] |= FOLDED_FLAGS;
+        elements[index] |= OPEN_ENDED_FLAGS;
         invalidationCount++;
     }
 
@@ -150,14 +179,11 @@ final class SessionEntries {
             ShardIds.streamPath(shardId).skip(1).forEach(splitIds::add);
             long sequence = token.getInheritedSequence(shardId);
             long unfoldedSequence = FoldedSequences.unfoldSequence(sequence);
-            if (unfoldedSequence == sequence) {
-                // The value of a folded ancestor must not be inherited.
-                int index = moveEntryToEnd(shardId);
-                elements[index] = shardId;
-                elements[index + 1] = sequence;
-            } else {
-                setFoldedEntry(shardId, unfoldedSequence);
-            }
+            long foldedFlags = FoldedSequences.isExact(sequence) ? FOLDED_FLAGS : OPEN_ENDED_FLAGS;
+            // The value of a folded ancestor must not be inherited.
+            int index = moveEntryToEnd(shardId);
+            elements[index] = shardId | (unfoldedSequence == sequence ? 0 : foldedFlags);
+            elements[index + 1] = unfoldedSequence;
         });
         importedSplitIds = Set.copyOf(splitIds);
     }
@@ -178,7 +204,7 @@ final class SessionEntries {
         for (int id = shardId; !ShardIds.isRoot(id); id = ShardIds.getParentId(id)) {
             int index = findEntry(ShardIds.getParentId(id));
             if (index >= 0) {
-                elements[index] |= INVALID_FLAG;
+                elements[index] |= OPEN_ENDED_FLAGS;
             }
         }
     }
@@ -200,7 +226,7 @@ final class SessionEntries {
     private int moveEntryToEnd(int shardId) {
         int index = findEntry(shardId);
         int sourceIndex = index >= 0 ? index : findNearestEntry(shardId);
-        long header = sourceIndex < 0 ? shardId : shardId | (elements[sourceIndex] & FOLDED_FLAGS);
+        long header = sourceIndex < 0 ? shardId : shardId | (elements[sourceIndex] & OPEN_ENDED_FLAGS);
         long sequence = sourceIndex < 0 ? NO_SEQUENCE : elements[sourceIndex + 1];
         if (index >= 0) {
             elementCount -= 2;

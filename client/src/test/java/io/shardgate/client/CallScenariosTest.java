@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.client.FakeRouter.ReceivedCall;
+import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.SessionToken;
@@ -32,9 +33,13 @@ class CallScenariosTest extends FakeRouterFixture {
     private Socket socket;
 
     static Stream<Named<List<String>>> listScenarios() throws IOException {
-        String text = Pattern.compile("\\bf(\\d+)")
+        String text = Pattern.compile("(-?)\\b([ef])(\\d+)")
                 .matcher(Files.readString(Path.of("../clients/testdata/call-scenarios.txt")))
-                .replaceAll(match -> Long.toString(FoldedSequences.foldSequence(Long.parseLong(match.group(1)))));
+                .replaceAll(match -> Long.toString(CallSequences.encodeSequence(
+                        match.group(2).equals("f")
+                                ? FoldedSequences.foldSequence(Long.parseLong(match.group(3)))
+                                : FoldedSequences.foldExactly(Long.parseLong(match.group(3))),
+                        !match.group(1).isEmpty())));
         return Arrays.stream(text.split("\nscenario ", -1))
                 .skip(1)
                 .map(scenario -> scenario.strip().lines().toList())

@@ -82,8 +82,8 @@ public final class CommandEngine {
             return new ReadResult(RespWriter.encodeError(error.getMessage()), reader.getSequence(), 0);
         }
         RowBuffer rows = new RowBuffer(reader, false);
-        if (command.type() == CommandType.GETREPLY) {
-            return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
+        if (command.type() == CommandType.GETREPLY || command.type() == CommandType.TXNVOTES) {
+            return new ReadResult(readRequestRecord(rows, command), reader.getSequence(), 0);
         }
         Keyspace keyspace = createKeyspace(rows, context);
         CommandExecution execution = new CommandExecution(keyspace);
@@ -231,9 +231,17 @@ public final class CommandEngine {
         return new WriteResult(reply, changes, sequence, false, dependsOnSequence, execution.getSequenceOffsets());
     }
 
-    private static byte[] readStoredReply(RowBuffer rows, byte[] key, byte[] requestId) {
-        RequestRecord record = RequestAdmission.findStoredRecord(rows, Slots.getHashTag(key), requestId);
-        return record != null && record.hasResult() ? RespValues.joinArray(List.of(record.reply())) : RespValues.NULL;
+    private static byte[] readRequestRecord(RowBuffer rows, DataCommand command) {
+        byte[][] arguments = command.arguments();
+        RequestRecord record = RequestAdmission.findStoredRecord(rows, Slots.getHashTag(arguments[1]), arguments[2]);
+        if (record == null || !record.hasResult()) {
+            return RespValues.NULL;
+        } else if (command.type() == CommandType.GETREPLY) {
+            return RespValues.joinArray(List.of(record.reply()));
+        }
+        return record.votes().length == 0
+                ? RespValues.NULL
+                : new RespWriter().writeBulkString(record.votes()).takeBytes();
     }
 
     /** The record of the cancelled ID makes a repetition reply the same, so the ID of {@code request} itself is not used. */

@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
@@ -25,6 +26,7 @@ import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.StoredVote;
 import io.shardgate.protocol.command.TransactionReplies;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,8 +130,15 @@ final class CommitExecution {
             return createResult(encodeRetryError());
         }
         int savepoint = rows.getSavepoint();
+        CommitDecision decision = CommitDecision.decodeValue(CommitCommands.getEncodedDecision(command));
+        byte[] votes = {};
+        if (request.usesReceipts()) {
+            decision = decision.withReaderMask(CommitCommands.computeReaderMask(
+                    CommitCommands.parseTransaction(command.arguments()), CommitCommands.getPartIndexes(command)));
+            votes = StoredVote.encodeVotes(decision);
+        }
         // The decision precedes the steps, so that a write which exceeds its limit fails as a step.
-        saveRow(decisionKey, CommitCommands.getEncodedDecision(command));
+        saveRow(decisionKey, decision.encodeValue());
         replies.addFirst(executeSteps(keyspace, command.steps()));
         // The reply must be stored even if it is that of an exceeded limit, or a delayed attempt could still commit.
         keyspace.getRows().getBudget().removeLimits();
@@ -138,7 +147,7 @@ final class CommitExecution {
         if (!isCommitted) {
             keyspace.rollBack(savepoint);
         }
-        lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
+        lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply, votes));
         return createResult(isCommitted ? RespValues.joinArray(List.of(reply)) : reply);
     }
 
@@ -189,8 +198,10 @@ final class CommitExecution {
                     command.slot(),
                     attemptId,
                     writeSteps.isEmpty() ? Receipts.Role.READER : Receipts.Role.WRITER,
-                    new CommitDecision(CommitCommands.getHomeKey(intent.prepare()), List.of(participant))
-                            .encodeValue());
+                    requireNonNullElseGet(
+                            CommitCommands.findEncodedDecision(command),
+                            () -> new CommitDecision(CommitCommands.getHomeKey(intent.prepare()), List.of(participant))
+                                    .encodeValue()));
         }
         // An intent of another prepare sequence is that of a resend, and not the one that has voted.
         return encodeInteger(isCommitted || isAbort ? CommitCommands.RESOLVED : confirmAbsence(committedSequence));
@@ -198,7 +209,7 @@ final class CommitExecution {
 
     /** A deposed primary may never have had the intent. It cannot commit this change, so it does not acknowledge the resolution. */
     private int confirmAbsence(long prepareSequence) {
-        TransactionRows.saveMarker(rows);
+        TransactionRows.saveMarker(rows, request.usesReceipts());
         return rows.getLostHistory().isWriteLost(prepareSequence)
                 ? CommitCommands.POSSIBLY_LOST
                 : CommitCommands.NO_INTENT;
@@ -236,7 +247,7 @@ final class CommitExecution {
 
     private void saveRow(byte[] key, byte[] value) {
         if (!TransactionRows.hasMarker(rows)) {
-            TransactionRows.saveMarker(rows);
+            TransactionRows.saveMarker(rows, request.usesReceipts());
         }
         rows.putRow(key, value);
     }

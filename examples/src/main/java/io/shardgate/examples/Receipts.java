@@ -15,6 +15,7 @@ import java.util.Map;
 public final class Receipts {
     private static final String PLAYER_FIELD = "player";
     private static final String GRANTED_FIELD = "granted";
+    private static final String RECEIPTS_NAME = "receipts";
 
     /** The first presentation of a receipt, which decides who gets how much. */
     public record Claim(String receiptId, Player player, long gold) {}
@@ -54,8 +55,8 @@ public final class Receipts {
     private static boolean grantClaim(Session session, Claim claim) {
         String claimKey = getClaimKey(claim.receiptId());
         // Servers with the example of release 0.3.0 check and record their grants only in this hash.
-        String receiptsKey = claim.player().getKey("receipts");
-        return session.executeCommand(new Transaction()
+        String receiptsKey = claim.player().getKey(RECEIPTS_NAME);
+        boolean isApplied = session.executeCommand(new Transaction()
                         .requireFieldMissing(claimKey, GRANTED_FIELD)
                         .requireFieldMissing(receiptsKey, claim.receiptId())
                         .addCommand(Commands.setField(receiptsKey, claim.receiptId(), Long.toString(claim.gold())))
@@ -64,6 +65,22 @@ public final class Receipts {
                                 claim.player().getProfileKey(), Player.GOLD_FIELD, claim.gold()))
                         .buildCommand())
                 .isApplied();
+        if (!isApplied) {
+            markClaimGranted(session, claim.receiptId());
+        }
+        return isApplied;
+    }
+
+    /** Call this before {@code ERASETAG} if the example of release 0.3.0 has granted receipts, because it recorded them only under the player's tag. */
+    public static void markClaimsGranted(Session session, Player player) {
+        session.executeCommand(
+                        Commands.getAllFields(player.getKey(RECEIPTS_NAME)).withFreshRead())
+                .keySet()
+                .forEach(receiptId -> markClaimGranted(session, receiptId));
+    }
+
+    private static void markClaimGranted(Session session, String receiptId) {
+        session.executeCommand(Commands.setField(getClaimKey(receiptId), GRANTED_FIELD, "1"));
     }
 
     private static String getClaimKey(String receiptId) {

@@ -3,24 +3,31 @@ package io.shardgate.protocol;
 /**
  * Entries that no longer tell how new a read must be, but still detect a forced recovery. A session folds the entries that may precede a
  * transaction. A router folds those of a client that keeps one sequence for all descendants of a root shard, as the Java client of release
- * 0.2.0 does.
+ * 0.2.0 does. Each read with a folded entry is fresh.
  *
- * <p>Invariant: a folded sequence never rises, so no later use of the shard or of its sibling can hide a lost write. Each read with it is
- * fresh, and a shard refuses it after any later forced recovery.
+ * <p>Invariant: a shard refuses an entry if a forced recovery has lost a write for which it stands. An <em>exact</em> entry stands for the
+ * writes up to its sequence, like an unfolded one. An <em>open-ended</em> entry also stands for unknown later ones, so it never rises, and
+ * a shard refuses it after any later forced recovery.
  */
 public final class FoldedSequences {
+    /** A forced recovery continues at least this far above each lost write, so none separates two sequences that are closer. */
+    public static final long MIN_RECOVERY_GAP = 1L << 22;
+
     private static final int KIND_SHIFT = 56;
     private static final long VALUE_MASK = (1L << KIND_SHIFT) - 1;
 
-    /** The value is the router's time at the session's first reply. */
+    /** The value is the lowest time of a forced recovery after the session's first call. */
     private static final long TIME_KIND = 0x50;
 
     /** The value is the session's last entry before the split or the transaction. */
     private static final long SEQUENCE_KIND = 0x51;
 
+    /** The value covers every write that the session has made or seen in the shard. No node and no token's text has this kind. */
+    private static final long EXACT_KIND = 0x52;
+
     private FoldedSequences() {}
 
-    /** Returns the entry of a session that has sent {@code sequence} to a child at {@code timeMillis}. */
+    /** Returns the entry of a session that has sent {@code sequence} to a child while no later recovery could precede {@code timeMillis}. */
     public static long foldSequence(long sequence, long timeMillis) {
         if (sequence == SessionToken.NO_SEQUENCE) {
             return TIME_KIND << KIND_SHIFT | (timeMillis & VALUE_MASK);
@@ -28,32 +35,53 @@ public final class FoldedSequences {
         return foldSequence(sequence);
     }
 
-    /** {@code sequence} must not be {@link SessionToken#NO_SEQUENCE}. */
+    /** Returns an open-ended entry. {@code sequence} must not be {@link SessionToken#NO_SEQUENCE}. */
     public static long foldSequence(long sequence) {
-        return isFolded(sequence) ? sequence : SEQUENCE_KIND << KIND_SHIFT | (sequence & VALUE_MASK);
+        return isOpenEnded(sequence) ? sequence : SEQUENCE_KIND << KIND_SHIFT | (sequence & VALUE_MASK);
+    }
+
+    /** Returns an exact entry, unless {@code sequence} is open-ended. It must not be {@link SessionToken#NO_SEQUENCE}. */
+    public static long foldExactly(long sequence) {
+        return isOpenEnded(sequence) ? sequence : EXACT_KIND << KIND_SHIFT | (sequence & VALUE_MASK);
+    }
+
+    /** Returns the open-ended form of an exact entry, which earlier releases understand, and any other entry unchanged. */
+    public static long widenIfExact(long sequence) {
+        return isExact(sequence) ? foldSequence(sequence) : sequence;
+    }
+
+    /** Returns whether a forced recovery may have lost the lower of two unfolded sequences of a shard, and issued the higher. */
+    public static boolean maySpanRecovery(long first, long second) {
+        return Math.abs(first - second) >= MIN_RECOVERY_GAP;
     }
 
     /**
-     * Joins the entries that two branches of a session have for one shard, of which at most one is missing. Unless both are unfolded, the result is
-     * folded at the lower value, which a shard refuses if it would refuse either.
+     * Joins the entries that two branches of a session have for one shard, of which at most one is missing. A shard refuses the result if it
+     * would refuse either.
      */
     public static long mergeSequences(long first, long second) {
         if (first == SessionToken.NO_SEQUENCE || second == SessionToken.NO_SEQUENCE) {
-            return foldSequence(Math.max(first, second));
+            return foldExactly(Math.max(first, second));
+        } else if (isOpenEnded(first)
+                || isOpenEnded(second)
+                || maySpanRecovery(unfoldSequence(first), unfoldSequence(second))) {
+            // A time and a sequence are not comparable.
+            return getKind(foldSequence(first)) == getKind(foldSequence(second))
+                    ? Math.min(foldSequence(first), foldSequence(second))
+                    : foldSequence(0);
         }
-        return isFolded(first) || isFolded(second)
-                ? Math.min(foldSequence(first), foldSequence(second))
-                : Math.max(first, second);
+        long maxSequence = Math.max(unfoldSequence(first), unfoldSequence(second));
+        return isExact(first) || isExact(second) ? foldExactly(maxSequence) : maxSequence;
     }
 
-    /** Reverses {@link #foldSequence(long)}, and returns any other entry unchanged. */
+    /** Reverses {@link #foldSequence(long)} and {@link #foldExactly}, and returns any other entry unchanged. */
     public static long unfoldSequence(long sequence) {
-        return getKind(sequence) == SEQUENCE_KIND ? sequence & VALUE_MASK : sequence;
+        return getKind(sequence) == SEQUENCE_KIND || isExact(sequence) ? sequence & VALUE_MASK : sequence;
     }
 
-    /** Returns the entry as a router sends it. A folded one is negative, because a node of release 0.2.0 would refuse it as too high. */
+    /** Returns the entry as a router sends it. An open-ended one is negative, because a node of release 0.2.0 would refuse it as too high. */
     public static long encodeForNode(long sequence) {
-        return isFolded(sequence) ? sequence | Long.MIN_VALUE : sequence;
+        return isOpenEnded(sequence) ? sequence | Long.MIN_VALUE : unfoldSequence(sequence);
     }
 
     /** Returns {@link SessionToken#NO_SEQUENCE} for a folded entry, and any other unchanged. */
@@ -66,6 +94,14 @@ public final class FoldedSequences {
     }
 
     public static boolean isFolded(long sequence) {
+        return isOpenEnded(sequence) || isExact(sequence);
+    }
+
+    public static boolean isExact(long sequence) {
+        return getKind(sequence) == EXACT_KIND;
+    }
+
+    public static boolean isOpenEnded(long sequence) {
         return getKind(sequence) == TIME_KIND || getKind(sequence) == SEQUENCE_KIND;
     }
 

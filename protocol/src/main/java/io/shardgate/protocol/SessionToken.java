@@ -21,6 +21,7 @@ import java.util.zip.CRC32C;
  *
  * <p>The text is unpadded base64url of: format version (1 byte), cluster ID (8), entries (two unsigned varints each),
  * CRC32C of the preceding bytes (4). The token stays in this binary form, so an update is one array copy.
+ * An exact folded entry is written as an open-ended one whose shard ID has a redundant last byte, so earlier releases read the stricter kind.
  */
 public final class SessionToken {
     /** The text that starts a session on any cluster. */
@@ -105,7 +106,7 @@ public final class SessionToken {
     /** Returns the entry of {@code shardId}, or {@link #NO_SEQUENCE}. */
     public long getSequence(int shardId) {
         int offset = findEntry(shardId);
-        return offset == getEntriesEnd() ? NO_SEQUENCE : readVarint(skipVarint(offset));
+        return offset == getEntriesEnd() ? NO_SEQUENCE : readSequence(offset);
     }
 
     /** Returns the highest entry of {@code shardId} and its ancestors, or {@link #NO_SEQUENCE}. */
@@ -123,7 +124,7 @@ public final class SessionToken {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             int shardId = (int) readVarint(offset);
             if (isIncluded.test(shardId)) {
-                long sequence = readVarint(skipVarint(offset));
+                long sequence = readSequence(offset);
                 maxSequence = Math.max(maxSequence, FoldedSequences.discardIfFolded(sequence));
                 deepestSequence = shardId > deepestId ? sequence : deepestSequence;
                 deepestId = Math.max(deepestId, shardId);
@@ -161,7 +162,7 @@ public final class SessionToken {
     /** Visits the entries, oldest first. */
     public void visitEntries(EntryVisitor visitor) {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
-            visitor.visitEntry((int) readVarint(offset), readVarint(skipVarint(offset)));
+            visitor.visitEntry((int) readVarint(offset), readSequence(offset));
         }
     }
 
@@ -176,15 +177,15 @@ public final class SessionToken {
         }
         int end = getEntriesEnd();
         int entryStart = findEntry(shardId);
-        long oldSequence =
-                entryStart == end ? NO_SEQUENCE : FoldedSequences.discardIfFolded(readVarint(skipVarint(entryStart)));
+        long oldSequence = entryStart == end ? NO_SEQUENCE : FoldedSequences.discardIfFolded(readSequence(entryStart));
         boolean isRecent = end - entryStart < MAX_ENTRIES_LENGTH / 2;
         if (sequence == NO_SEQUENCE || (sequence <= oldSequence && isRecent)) {
             return this;
         }
         long newSequence = Math.max(sequence, oldSequence);
         int entryEnd = entryStart == end ? end : skipEntry(entryStart);
-        int suffixLength = end - entryEnd + getVarintLength(shardId) + getVarintLength(newSequence);
+        boolean isExact = FoldedSequences.isExact(newSequence);
+        int suffixLength = end - entryEnd + getVarintLength(shardId) + (isExact ? 1 : 0) + getVarintLength(newSequence);
         if (suffixLength > MAX_ENTRIES_LENGTH) {
             return dropEntry(HEADER_LENGTH).raiseEntry(shardId, newSequence).dropAncestorsIfMissing((int)
                     readVarint(HEADER_LENGTH));
@@ -197,8 +198,8 @@ public final class SessionToken {
                 .put(bytes, 0, HEADER_LENGTH)
                 .put(bytes, keptStart, entryStart - keptStart)
                 .put(bytes, entryEnd, end - entryEnd);
-        writeVarint(output, shardId);
-        writeVarint(output, newSequence);
+        writeVarint(output, shardId, isExact);
+        writeVarint(output, FoldedSequences.widenIfExact(newSequence), false);
         return createWithChecksum(output.array()).dropAncestorsOfMissingEntries(this, keptStart);
     }
 
@@ -229,7 +230,7 @@ public final class SessionToken {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             int shardId = (int) readVarint(offset);
             if (shardId != keptShardId) {
-                token = token.raiseEntry(shardId, FoldedSequences.foldSequence(readVarint(skipVarint(offset))));
+                token = token.raiseEntry(shardId, FoldedSequences.foldExactly(getInheritedSequence(shardId)));
             }
         }
         return token.raiseEntry(keptShardId, getSequence(keptShardId))
@@ -241,8 +242,11 @@ public final class SessionToken {
         SessionToken token = this;
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             int entryId = (int) readVarint(offset);
-            if (isDescendant(entryId, shardId) && getSequence(entryId) < sequence) {
-                token = token.raiseEntry(entryId, FoldedSequences.foldSequence(getInheritedSequence(entryId)));
+            long entry = readSequence(offset);
+            if (isDescendant(entryId, shardId)
+                    && !FoldedSequences.isOpenEnded(entry)
+                    && FoldedSequences.unfoldSequence(entry) < sequence) {
+                token = token.raiseEntry(entryId, FoldedSequences.foldSequence(entry));
             }
         }
         return token;
@@ -251,18 +255,27 @@ public final class SessionToken {
     /** Returns whether {@link #foldOtherEntries} would strengthen this token. */
     public boolean hasOtherUnfoldedEntry(int keptShardId) {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
-            if (readVarint(offset) != keptShardId && !FoldedSequences.isFolded(readVarint(skipVarint(offset)))) {
+            if (readVarint(offset) != keptShardId && !FoldedSequences.isFolded(readSequence(offset))) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Adds a folded entry for a participant of a transaction or for a duplicate write, unless an older entry covers that shard. */
+    /**
+     * Makes the entries of all slots of a transaction's participant open-ended, because its part takes effect at an unknown sequence after
+     * {@code sequence}. That replaces the shard's entry, so it must be lower, or from a request that has carried the entry.
+     */
     public SessionToken addParticipant(int shardId, long sequence) {
-        return getInheritedSequence(shardId) == NO_SEQUENCE
-                ? raiseEntry(shardId, FoldedSequences.foldSequence(sequence))
-                : this;
+        long entry = FoldedSequences.foldSequence(sequence);
+        SessionToken token = raiseEntry(shardId, entry);
+        for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
+            int entryId = (int) readVarint(offset);
+            if (isDescendant(entryId, shardId)) {
+                token = token.raiseEntry(entryId, FoldedSequences.mergeSequences(readSequence(offset), entry));
+            }
+        }
+        return token;
     }
 
     /** Returns at most {@link #MAX_TEXT_LENGTH} URL-safe ASCII bytes. */
@@ -361,6 +374,16 @@ public final class SessionToken {
         return index + 1;
     }
 
+    /** Returns the sequence of the entry at {@code offset}. */
+    private long readSequence(int offset) {
+        int sequenceOffset = skipVarint(offset);
+        long sequence = readVarint(sequenceOffset);
+        boolean isPadded = sequenceOffset > offset + 1 && bytes[sequenceOffset - 1] == 0;
+        return isPadded && FoldedSequences.isFolded(sequence)
+                ? FoldedSequences.foldExactly(FoldedSequences.unfoldSequence(sequence))
+                : sequence;
+    }
+
     private long readVarint(int offset) {
         long value = 0;
         for (int index = offset, shift = 0; ; index++, shift += 7) {
@@ -371,13 +394,16 @@ public final class SessionToken {
         }
     }
 
-    private static void writeVarint(ByteBuffer output, long value) {
+    private static void writeVarint(ByteBuffer output, long value, boolean isPadded) {
         long remaining = value;
         while (remaining > 0x7F) {
             output.put((byte) (remaining | 0x80));
             remaining >>>= 7;
         }
-        output.put((byte) remaining);
+        output.put((byte) (isPadded ? remaining | 0x80 : remaining));
+        if (isPadded) {
+            output.put((byte) 0);
+        }
     }
 
     private static int getVarintLength(long value) {

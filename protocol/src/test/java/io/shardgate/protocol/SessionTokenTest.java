@@ -1,11 +1,13 @@
 package io.shardgate.protocol;
 
+import static io.shardgate.protocol.FoldedSequences.foldExactly;
 import static io.shardgate.protocol.FoldedSequences.foldSequence;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
@@ -64,9 +66,9 @@ class SessionTokenTest {
         SessionToken first = EMPTY_TOKEN.raiseEntry(1, 5).raiseEntry(2, 9).raiseEntry(3, 1);
         SessionToken second = EMPTY_TOKEN.raiseEntry(2, 4).raiseEntry(1, 6).raiseEntry(4, 1);
         assertThat(readEntries(first.mergeWith(second)))
-                .isEqualTo(Map.of(1, 6L, 2, 9L, 3, foldSequence(1), 4, foldSequence(1)));
+                .isEqualTo(Map.of(1, 6L, 2, 9L, 3, foldExactly(1), 4, foldExactly(1)));
         assertThat(readEntries(first.mergeWith(SessionToken.parseToken("NEW".getBytes(US_ASCII), CLUSTER_ID))))
-                .isEqualTo(Map.of(1, foldSequence(5), 2, foldSequence(9), 3, foldSequence(1)));
+                .isEqualTo(Map.of(1, foldExactly(5), 2, foldExactly(9), 3, foldExactly(1)));
     }
 
     @Test
@@ -74,6 +76,33 @@ class SessionTokenTest {
         SessionToken first = EMPTY_TOKEN.raiseEntry(1, 5).raiseEntry(2, foldSequence(5));
         SessionToken second = EMPTY_TOKEN.raiseEntry(1, foldSequence(9)).raiseEntry(2, foldSequence(9));
         assertThat(readEntries(first.mergeWith(second))).isEqualTo(Map.of(1, foldSequence(5), 2, foldSequence(5)));
+    }
+
+    @Test
+    void mergeOfSequencesThatMaySpanARecoveryIsOpenEndedFromTheLower() {
+        SessionToken first = EMPTY_TOKEN.raiseEntry(1, 5).raiseEntry(2, foldExactly(5));
+        SessionToken second = EMPTY_TOKEN
+                .raiseEntry(1, 5 + FoldedSequences.MIN_RECOVERY_GAP)
+                .raiseEntry(2, 4 + FoldedSequences.MIN_RECOVERY_GAP);
+        assertThat(readEntries(first.mergeWith(second)))
+                .isEqualTo(Map.of(1, foldSequence(5), 2, foldExactly(4 + FoldedSequences.MIN_RECOVERY_GAP)));
+    }
+
+    @Test
+    void mergeOfATimeAndASequencePrecedesEveryRecovery() {
+        long timeEntry = foldSequence(SessionToken.NO_SEQUENCE, 1_000);
+        assertThat(FoldedSequences.mergeSequences(timeEntry, 5)).isEqualTo(foldSequence(0));
+    }
+
+    @Test
+    void exactEntryDiffersFromAnOpenEndedOneOnlyInThePaddingOfItsShardId() {
+        byte[] exact = Base64.getUrlDecoder()
+                .decode(EMPTY_TOKEN.raiseEntry(3, foldExactly(5)).encodeText());
+        byte[] openEnded = Base64.getUrlDecoder()
+                .decode(EMPTY_TOKEN.raiseEntry(3, foldSequence(5)).encodeText());
+
+        assertThat(Arrays.copyOfRange(exact, 9, 11)).containsExactly(0x83, 0);
+        assertThat(Arrays.copyOfRange(exact, 11, 20)).isEqualTo(Arrays.copyOfRange(openEnded, 10, 19));
     }
 
     @Test

@@ -115,7 +115,11 @@ public final class Router implements StateMachine {
         floorAnnouncer = new FloorAnnouncer(environment, routes, route -> learnRoutes(route, null, false));
 
         transactions = new Transactions(
-                environment, routes, this::submitRequest, (result, slot) -> sequenceFloors.recordResult(slot, result));
+                environment,
+                routes,
+                this::submitRequest,
+                (result, slot) -> sequenceFloors.recordResult(slot, result),
+                (deadlineNanos, callback) -> poolRefresher.refreshPools(deadlineNanos, _ -> callback.run()));
         trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
@@ -149,6 +153,12 @@ public final class Router implements StateMachine {
     /** Valid once {@link #isReady}. Later results may have further pools. */
     public PoolTable getPools() {
         return routes.getPools();
+    }
+
+    /** Returns a time that no later forced recovery precedes. Only for a coordinator of 0.3.0, it comes from this router's clock. */
+    public long getMinRecoveryTimeMillis() {
+        long timeMillis = routes.getMinRecoveryTimeMillis();
+        return timeMillis == 0 ? environment.getWallClockMillis() : timeMillis;
     }
 
     public PoolRefresher getPoolRefresher() {
@@ -204,6 +214,9 @@ public final class Router implements StateMachine {
         routes.getShard(request.shardId()).countRequest();
         if (request.command().type() == CommandType.SHARDSCAN && getPools().hasPools()) {
             dispatcher.submitRequest(request, page -> poolRefresher.completeScanPage(request, page, callback));
+        } else if (request.command().type() == CommandType.GETREPLY
+                || request.command().type() == CommandType.CANCELREQUEST) {
+            dispatcher.submitRequest(request, result -> transactions.completeLookup(request, result, callback));
         } else {
             dispatcher.submitRequest(request, callback);
         }
@@ -364,6 +377,7 @@ public final class Router implements StateMachine {
         if (isPublished) {
             contact.recordMapUpdate();
         }
+        routes.setMinRecoveryTimeMillis(update.minRecoveryTimeMillis());
         routes.learnPools(update.pools());
         update.removedGroupIds().forEach(routes::removeGroup);
         for (GroupRoute route : update.groups()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandType;
@@ -15,10 +16,8 @@ import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,7 +129,6 @@ class HalfDoneTradeTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the keys that the check names")
     void checkNamesAThirdSideThatWasLostWithTheHome() {
         String thirdKey = scenario.players.getShardPlayers(0).getLast().getProfileKey() + ":item";
         assertThat(Slots.computeSlot(thirdKey.getBytes(UTF_8))).isNotEqualTo(Slots.computeSlot(key.getBytes(UTF_8)));
@@ -138,22 +136,50 @@ class HalfDoneTradeTest extends RecoveryFixture {
         TransactionCheck check = checkAfterLosingTrade(
                 "TXN", "3", "SET", key, "traded", "3", "SET", otherKey, "traded", "3", "SET", thirdKey, "traded");
 
-        assertThat(check.lostParts().stream()
-                        .flatMap(part -> Stream.concat(Stream.of(part.key()), part.otherKeys().stream()))
-                        .map(namedKey -> new String(namedKey, UTF_8)))
-                .contains(key, otherKey)
-                .as("the keys that the check names")
-                .contains(thirdKey);
+        assertThat(check.lostParts())
+                .map(part -> new String(part.key(), UTF_8))
+                .containsExactlyInAnyOrder(key, thirdKey);
+        assertThat(check.lostParts())
+                .allSatisfy(part -> assertThat(part.otherKeys()).contains(otherKey.getBytes(UTF_8)));
     }
 
     @Test
-    @ExpectedFailure("the listed parts of a trade that has all its writes")
     void checkOmitsALostPartWithoutWrites() {
         TransactionCheck check = checkAfterLosingTrade("TXN", "3", "SET", otherKey, "traded", "2", "GET", key);
 
         assertThat(check.lostParts())
                 .as("the listed parts of a trade that has all its writes")
                 .isEmpty();
+    }
+
+    @Test
+    void checkOmitsATradeWhoseOnlyWriteWasLost() {
+        TransactionCheck check = checkAfterLosingTrade("TXN", "2", "GET", otherKey, "3", "SET", key, "traded");
+
+        assertThat(check.lostParts()).isEmpty();
+    }
+
+    @Test
+    void checkOmitsALostHomeWithoutWrites() {
+        TransactionCheck check = checkAfterLosingTrade("TXN", "2", "GET", key, "3", "SET", otherKey, "traded");
+
+        assertThat(check.lostParts()).isEmpty();
+    }
+
+    @Test
+    void checkNamesAnIntactSideThatALostHomeHasAborted() {
+        String thirdKey = scenario.players.getShardPlayers(1).getLast().getProfileKey() + ":item";
+        Fault delay = scenario.network.dropMessages(TradeFixture.isCommand(CommandType.TXNRESOLVE)
+                .and(envelope ->
+                        new String(((DataRequest) envelope.message()).arguments()[1], UTF_8).equals(thirdKey)));
+
+        TransactionCheck check = checkAfterLosingTrade(
+                "TXN", "2", "GET", key, "3", "SET", otherKey, "traded", "3", "SET", thirdKey, "traded");
+        delay.endFault();
+
+        assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + otherKey + " " + thirdKey)))
+                .hasToString("[traded, null]");
+        assertThat(check.lostParts()).map(part -> new String(part.key(), UTF_8)).containsExactly(thirdKey);
     }
 
     private TransactionCheck checkAfterLosingTrade(String... command) {
@@ -176,6 +202,7 @@ class HalfDoneTradeTest extends RecoveryFixture {
     private void assertOneLostPart() {
         TransactionCheck check = checkTransactions();
         assertThat(check.uncheckedShardIds()).isEmpty();
+        assertThat(check.lacksEarlyReceipts()).isFalse();
         assertThat(check.lostParts()).singleElement().satisfies(part -> {
             assertThat(new String(part.key(), UTF_8)).isEqualTo(key);
             assertThat(part.otherKeys()).containsExactly(otherKey.getBytes(UTF_8));

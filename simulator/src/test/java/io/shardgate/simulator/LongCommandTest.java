@@ -6,6 +6,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -63,6 +64,19 @@ class LongCommandTest {
 
         assertThat(scenario.awaitFirst(replies).getElement(1).getElement(0).getText())
                 .matches("[0-9]");
+    }
+
+    /** Each attempt must see the write before it, and must be answered within the timeout. */
+    @Test
+    @ExpectedFailure("the last retry")
+    void slowCallOfAConstantlyChangingKeySucceeds() {
+        List<Reply> replies = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            scenario.runCommand("SET", "{t}gold", String.valueOf(index));
+            replies.add(runWithStalledWorkers(SLOW_READ));
+        }
+
+        assertThat(replies.getLast().isError()).as("the last retry").isFalse();
     }
 
     /** The long write reads a counter of another hash tag of its slot, which may change before or after the tail is freed. */

@@ -12,11 +12,35 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("BADTOKEN")
     void tokenWithATradeOnOtherShardsStaysValid() {
-        String token = scenario.runCommand(
+        assertTokenStaysValid(runTrade(incrementCounter(), "a"));
+    }
+
+    @Test
+    void tokenOfARetriedWriteStaysValid() {
+        scenario.runCommand("SESSION", "NEW", "REQID", "order", "INCR", key);
+
+        assertTokenStaysValid(scenario.runCommand("SESSION", "NEW", "REQID", "order", "INCR", key)
+                .getElement(0)
+                .getText());
+    }
+
+    @Test
+    void mergedTokenStaysValid() {
+        assertTokenStaysValid(
+                scenario.runCommand("TOKENMERGE", "NEW", incrementCounter()).getText());
+    }
+
+    @Test
+    @ExpectedFailure("BADTOKEN")
+    void tokenThatHasNotUsedTheParticipantOfItsTradeAgainStaysValid() {
+        assertTokenStaysValid(runTrade("NEW", key));
+    }
+
+    private String runTrade(String token, String participantKey) {
+        return scenario.runCommand(
                         "SESSION",
-                        incrementCounter(),
+                        token,
                         "REQID",
                         "trade",
                         "TXN",
@@ -26,10 +50,13 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
                         "1",
                         "3",
                         "SET",
-                        "a",
+                        participantKey,
                         "1")
                 .getElement(0)
                 .getText();
+    }
+
+    private void assertTokenStaysValid(String token) {
         scenario.runForMillis(2_000);
 
         recoverFrom(scenario.getAsyncFollower(0), () -> {});

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class RouterClockRecoveryTest extends SplitFixture {
     @Test
-    @ExpectedFailure("the read after a lost write")
     void clientWithoutSplitsIsRefusedAfterALostWriteThroughARouterWhoseClockIsAhead() {
         scenario.completeSplit(0);
         scenario.router.setClockOffsetMillis(300_000);
@@ -23,5 +21,16 @@ class RouterClockRecoveryTest extends SplitFixture {
         assertThat(session.runCall("GET", UPPER_KEY).toString())
                 .as("the read after a lost write")
                 .startsWith("-BADTOKEN");
+    }
+
+    @Test
+    void clientWithoutSplitsIsAcceptedAfterARecoveryThroughARouterWhoseClockIsBehind() {
+        scenario.completeSplit(0);
+        scenario.router.setClockOffsetMillis(-300_000);
+        recoverFrom(scenario.getAsyncFollower(0), () -> {});
+        ReleasedSession session = new ReleasedSession();
+
+        assertThat(session.runCall("INCR", UPPER_KEY)).hasToString("1");
+        assertThat(session.runCall("GET", UPPER_KEY)).hasToString("1");
     }
 }

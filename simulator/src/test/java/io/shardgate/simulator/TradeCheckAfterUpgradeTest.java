@@ -12,7 +12,6 @@ import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +48,6 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the listed parts of a complete trade")
     void homeThatDeletedItsDecisionBeforeItsUpgradeIsNotListed() {
         Fault delay = scenario.network.dropMessages(
                 Scenario.hasReceiver(scenario.getPrimary(0)).and(Scenario.hasType(FormatNotice.class)));
@@ -80,6 +78,7 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
         TransactionCheck check = TransactionCheck.checkAllShards(
                 command -> scenario.cluster.runCommand(command, AdminResult.LostParts.class));
         assertThat(check.uncheckedShardIds()).isEmpty();
+        assertThat(check.lacksEarlyReceipts()).isTrue();
         assertThat(check.lostParts()).as("the listed parts of a complete trade").isEmpty();
     }
 }

@@ -8,7 +8,6 @@ import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -126,7 +125,6 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read with the token of a lost write")
     void tokenOfATradeRetriedAfterTheRecoveryIsRefusedWhereItsPartWasLost() {
         loseParticipantPart();
 
@@ -134,7 +132,6 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read with the token of a lost write")
     void tokenOfTheStoredReplyOfATradeIsRefusedWhereItsPartWasLost() {
         String token = loseWrite(() -> {
             runTrade("NEW", key);
@@ -148,7 +145,6 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read with the token of a lost write")
     void mergeWithATokenFromAfterTheRecoveryKeepsTheRefusalOfALostWrite() {
         String lostToken = loseWrite(this::incrementCounter);
         String laterToken = readCounter("NEW").getElement(0).getText();
@@ -157,6 +153,50 @@ class TradeRecoveryTest extends RecoveryFixture {
         Reply merged = scenario.runCommand("TOKENMERGE", lostToken, laterToken);
 
         assertWriteIsLostAndRefused(merged.getText());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GETREPLY", "CANCELREQUEST"})
+    void lookupOfATradeLowersAnEntryFromAfterTheLossOfItsPart(String commandName) {
+        loseParticipantPart();
+        String laterToken = readCounter("NEW").getElement(0).getText();
+
+        Reply lookup = scenario.runCommand("SESSION", laterToken, commandName, otherKey, "trade");
+
+        assertWriteIsLostAndRefused(lookup.getElement(0).getText());
+    }
+
+    @Test
+    void lookupOfAKeptTradeDoesNotHideALaterLostWrite() {
+        runTrade("NEW", key);
+        String lostToken = loseWrite(() -> scenario.runCommand("SESSION", "NEW", "REQID", "lost", "DEL", key)
+                .getElement(0)
+                .getText());
+
+        Reply lookup = scenario.runCommand("SESSION", lostToken, "GETREPLY", otherKey, "trade");
+
+        assertThat(readCounter(lookup.getElement(0).getText()).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    void tokensOfAKeptTradeFromAfterTheRecoveryAreAccepted() {
+        runTrade("NEW", key);
+        loseWrite(() -> scenario.runCommand("SESSION", "NEW", "REQID", "lost", "DEL", key)
+                .getElement(0)
+                .getText());
+
+        Reply lookup = scenario.runCommand("SESSION", "NEW", "GETREPLY", otherKey, "trade");
+
+        assertThat(readValue(lookup.getElement(0).getText())).isEqualTo("traded");
+        assertThat(readValue(runTrade("NEW", key))).isEqualTo("traded");
+    }
+
+    @Test
+    void tradeAfterAForcedRecoveryReplacesAKeptEntryOfItsParticipant() {
+        String keptToken = incrementCounter();
+        loseWrite(this::incrementCounter);
+
+        assertThat(readValue(runTrade(keptToken, key))).isEqualTo("traded");
     }
 
     @Test

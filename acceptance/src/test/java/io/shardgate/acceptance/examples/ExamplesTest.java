@@ -259,6 +259,25 @@ class ExamplesTest {
                 .contains("500");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void grantOfAnEarlierServerOutlivesTheErasure(boolean isPresentedBeforeErasure) {
+        Player payer = createPlayer(0, 0, 0);
+        Session session = client.createSession();
+        String receiptId = "earlier receipt " + isPresentedBeforeErasure;
+        Receipts.claimReceipt(session, payer, receiptId, 500);
+        session.executeCommand(Commands.setField(payer.getKey("receipts"), receiptId, "500"));
+
+        if (isPresentedBeforeErasure) {
+            assertThat(Receipts.grantReceipt(session, payer, receiptId, 500)).isFalse();
+        } else {
+            Receipts.markClaimsGranted(session, payer);
+        }
+        session.executeCommand(Commands.eraseTag(payer.id()));
+
+        assertThat(Receipts.grantReceipt(session, payer, receiptId, 500)).isFalse();
+    }
+
     @Test
     void completesTheClaimOfACrashedServer() {
         Player payer = createPlayer(0, 0, 0);

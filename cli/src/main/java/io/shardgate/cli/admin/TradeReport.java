@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Table;
+import io.shardgate.cli.transfer.KeyJson;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
@@ -14,6 +15,7 @@ import io.shardgate.protocol.RequestIds;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -23,7 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param problem why the list may be incomplete; empty if it is complete
  */
 record TradeReport(TransactionCheck check, String problem) {
-    private static final TransactionCheck NO_CHECK = new TransactionCheck(List.of(), List.of(), 0);
+    private static final TransactionCheck NO_CHECK = new TransactionCheck(List.of(), List.of(), 0, false);
+    private static final String OLDER_DATA_WARNING =
+            "The list is incomplete if a disk was restored from an older copy, or a shard was abandoned.";
 
     /** A failure becomes the report's problem, because the recovery before it has succeeded. */
     static TradeReport checkTrades(AdminOptions admin) {
@@ -58,19 +62,21 @@ record TradeReport(TransactionCheck check, String problem) {
             ArrayNode otherKeys = trades.addObject()
                     .put("attemptId", decodeText(part.attemptId()))
                     .put("timeMillis", getTimeMillis(part))
-                    .put("lostKey", decodeText(part.key()))
+                    .set("lostKey", KeyJson.formatBytes(part.key()))
                     .putArray("otherKeys");
-            part.otherKeys().forEach(key -> otherKeys.add(decodeText(key)));
+            part.otherKeys().forEach(key -> otherKeys.add(KeyJson.formatBytes(key)));
         }
-        return output.put("tradesCheckedSinceMillis", check.watermarkMillis()).put("tradeCheckProblem", problem);
+        return output.put("tradesCheckedSinceMillis", check.watermarkMillis())
+                .put("hasUncheckedTradesBeforeUpgrade", check.lacksEarlyReceipts())
+                .put("tradeCheckProblem", problem);
     }
 
     String formatText() {
         List<String> lines = new ArrayList<>();
         for (TransactionPart part : check.lostParts()) {
             lines.add(Table.escapeControlCharacters("Half-done trade " + decodeText(part.attemptId()) + " at "
-                    + Instant.ofEpochMilli(getTimeMillis(part)) + ": lostKey=" + decodeText(part.key()) + " otherKeys="
-                    + part.otherKeys().stream().map(TradeReport::decodeText).toList()));
+                    + Instant.ofEpochMilli(getTimeMillis(part)) + ": lostKey=" + formatKey(part.key()) + " otherKeys="
+                    + part.otherKeys().stream().map(TradeReport::formatKey).toList()));
         }
         if (!problem.isEmpty()) {
             lines.add("The list of half-done trades is INCOMPLETE: " + problem);
@@ -79,14 +85,22 @@ record TradeReport(TransactionCheck check, String problem) {
         }
         if (check.watermarkMillis() > 0) {
             lines.add("Trades before " + Instant.ofEpochMilli(check.watermarkMillis())
-                    + " were not checked, because every member had them. The list is incomplete if a disk was restored"
-                    + " from an older copy, or a shard was abandoned.");
+                    + " were not checked, because every member had them. " + OLDER_DATA_WARNING);
+        }
+        if (check.lacksEarlyReceipts()) {
+            lines.add("Trades before the upgrade to format level " + FormatLevels.TRANSACTION_RECEIPTS
+                    + " were not checked, because they have no receipts. " + OLDER_DATA_WARNING);
         }
         return String.join("\n", lines);
     }
 
     private static long getTimeMillis(TransactionPart part) {
         return RequestIds.findTimeMillis(part.attemptId()).orElse(0);
+    }
+
+    private static String formatKey(byte[] key) {
+        JsonNode json = KeyJson.formatBytes(key);
+        return json.isString() ? json.asString() : json.toString();
     }
 
     private static String decodeText(byte[] bytes) {

@@ -1,7 +1,6 @@
 package io.shardgate.cli.transfer;
 
 import static io.shardgate.cli.transfer.RespSocket.createCommand;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
@@ -24,7 +23,11 @@ final class ShardSequences {
     /** {@code key} belongs to the shard, and {@code token} has its sequence. */
     record ShardToken(byte[] key, SessionToken token) {}
 
-    private record PoolSlot(Pool pool, int slot) {}
+    private record PoolSlot(Pool pool, int slot) {
+        byte[] createKey() {
+            return pool.createKey(slot);
+        }
+    }
 
     private final ServerConnection connection;
     private final Map<PoolSlot, byte[]> keysBySlot = new HashMap<>();
@@ -53,12 +56,12 @@ final class ShardSequences {
                             "SESSION",
                             SessionToken.NEW,
                             "EXISTS",
-                            keysBySlot.computeIfAbsent(slot, ShardSequences::findKey)))
+                            keysBySlot.computeIfAbsent(slot, PoolSlot::createKey)))
                     .toList());
             List<PoolSlot> nextSlots = new ArrayList<>();
             for (int index = 0; index < slots.size(); index++) {
                 Pool pool = slots.get(index).pool();
-                byte[] key = keysBySlot.computeIfAbsent(slots.get(index), ShardSequences::findKey);
+                byte[] key = keysBySlot.computeIfAbsent(slots.get(index), PoolSlot::createKey);
                 Object tokenText =
                         connection.castReply(replies.get(index), List.class).getFirst();
                 SessionToken token = SessionToken.parseToken(connection.castReply(tokenText, byte[].class));
@@ -91,15 +94,5 @@ final class ShardSequences {
             }
         }
         return slots;
-    }
-
-    private static byte[] findKey(PoolSlot slot) {
-        String prefix = slot.pool().index() == 0 ? "{" : "{@" + slot.pool().name() + ":";
-        for (int number = 0; ; number++) {
-            byte[] key = (prefix + number + "}").getBytes(UTF_8);
-            if (Slots.computeSlot(key) == slot.slot()) {
-                return key;
-            }
-        }
     }
 }

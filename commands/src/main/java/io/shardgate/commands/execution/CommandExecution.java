@@ -117,6 +117,7 @@ public final class CommandExecution {
                     REQUESTID,
                     SHARDPOOLS,
                     GETREPLY,
+                    TXNVOTES,
                     CANCELREQUEST -> throw new CommandException("ERR " + type + " is not valid at this position");
             case TXNPREPARE, TXNDECIDE, TXNQUERY, TXNRESOLVE, TXNFORGET ->
                 throw new IllegalArgumentException("type=" + type + " needs a CommitExecution");

@@ -16,12 +16,24 @@ import java.util.Arrays;
  * format 1   digest, sequence as a number, which does not start with a zero byte, reply
  * </pre>
  *
+ * <p>From format level 5, the reply of a transaction on several slots follows {@code |}, the length of {@code votes} in a byte, and those.
+ *
  * @param digest identifies the command, so that a retry can be distinguished from another use of the request ID
+ * @param votes the encoded {@link io.shardgate.protocol.command.StoredVote}s, or empty
  */
-public record RequestRecord(long digest, long sequence, byte[] reply) {
+public record RequestRecord(long digest, long sequence, byte[] reply, byte[] votes) {
+    /** No reply starts with this byte. */
+    private static final byte VOTES_MARKER = '|';
+
+    private static final byte[] NO_VOTES = {};
+
     /** The reply of a cancelled ID. A release without cancellation finds another digest, and also replies {@code REQIDREUSED}. */
     private static final byte[] CANCELLED_REPLY =
             RespWriter.encodeError(RequestIds.REUSED_ERROR_PREFIX + "the request ID was cancelled");
+
+    public RequestRecord(long digest, long sequence, byte[] reply) {
+        this(digest, sequence, reply, NO_VOTES);
+    }
 
     public static RequestRecord createCancellation(long digest, long sequence) {
         return new RequestRecord(digest, sequence, CANCELLED_REPLY);
@@ -36,7 +48,13 @@ public record RequestRecord(long digest, long sequence, byte[] reply) {
             int tagLength = RowNumbers.readInt(input);
             input.position(input.position() + tagLength);
         }
-        return new RequestRecord(digest, sequence, Arrays.copyOfRange(row, input.position(), row.length));
+        byte[] votes = NO_VOTES;
+        if (input.hasRemaining() && row[input.position()] == VOTES_MARKER) {
+            votes = new byte
+                    [Byte.toUnsignedInt(input.position(input.position() + 1).get())];
+            input.get(votes);
+        }
+        return new RequestRecord(digest, sequence, Arrays.copyOfRange(row, input.position(), row.length), votes);
     }
 
     /** Returns false for a permanent record of format 1. */
@@ -71,17 +89,21 @@ public record RequestRecord(long digest, long sequence, byte[] reply) {
     }
 
     public byte[] encodeRow(byte[] key, byte[] hashTag) {
+        int headerBytes = isShort(key)
+                ? Integer.BYTES + Long.BYTES
+                : 2 * Long.BYTES + 1 + RowNumbers.getEncodedLength(hashTag.length) + hashTag.length;
+        ByteBuffer output =
+                ByteBuffer.allocate(headerBytes + (votes.length == 0 ? 0 : 2 + votes.length) + reply.length);
         if (isShort(key)) {
-            return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + reply.length)
-                    .putInt((int) digest)
-                    .putLong(sequence)
-                    .put(reply)
-                    .array();
+            output.putInt((int) digest).putLong(sequence);
+        } else {
+            RowNumbers.writeNumber(output.putLong(digest).put((byte) 0).putLong(sequence), hashTag.length);
+            output.put(hashTag);
         }
-        ByteBuffer output = ByteBuffer.allocate(
-                2 * Long.BYTES + 1 + RowNumbers.getEncodedLength(hashTag.length) + hashTag.length + reply.length);
-        RowNumbers.writeNumber(output.putLong(digest).put((byte) 0).putLong(sequence), hashTag.length);
-        return output.put(hashTag).put(reply).array();
+        if (votes.length > 0) {
+            output.put(VOTES_MARKER).put((byte) votes.length).put(votes);
+        }
+        return output.put(reply).array();
     }
 
     private static boolean isShort(byte[] key) {

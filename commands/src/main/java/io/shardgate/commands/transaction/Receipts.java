@@ -6,6 +6,7 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.topology.TransactionPart;
+import io.shardgate.core.topology.TransactionPart.Kind;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.SlotRange;
 import io.shardgate.protocol.Slots;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * watermark on, each part of a committed attempt has an intent, a decision or a receipt, unless a forced recovery has lost it.
  */
 public final class Receipts {
-    /** The first byte of a row. A {@link CommitDecision} follows, which at a participant has only that participant. */
+    /** The first byte of a row. A {@link CommitDecision} follows. */
     public enum Role {
         HOME('H'),
         WRITER('W'),
@@ -37,7 +39,12 @@ public final class Receipts {
     }
 
     /** {@code nextKey} is null at the end of the shard. */
-    public record Page(List<TransactionPart> parts, byte @Nullable [] nextKey, long watermarkMillis) {}
+    public record Page(
+            List<TransactionPart> parts, byte @Nullable [] nextKey, long watermarkMillis, boolean lacksEarlyReceipts) {
+        private Page(List<TransactionPart> parts, byte @Nullable [] nextKey, byte @Nullable [] marker) {
+            this(parts, nextKey, decodeWatermark(marker), marker != null && marker.length == 0);
+        }
+    }
 
     private static final int MAX_PAGE_ROW_COUNT = 2_000;
     private static final int MAX_PAGE_BYTES = 256 << 10;
@@ -106,7 +113,7 @@ public final class Receipts {
         return new Page(
                 parts,
                 isFull ? RowTables.createSuccessor(keys.getLast()) : null,
-                decodeWatermark(rows.getRow(TransactionRows.MARKER_KEY)));
+                rows.getRow(TransactionRows.MARKER_KEY));
     }
 
     /** Returns those of {@code parts} that have no row. A part whose intent remains will be applied from the home's receipt. */
@@ -117,47 +124,65 @@ public final class Receipts {
                         .filter(part -> isRetained(part.attemptId(), marker) && !hasRow(rows, part))
                         .toList(),
                 null,
-                decodeWatermark(marker));
+                marker);
     }
 
     private static boolean hasRow(RowReader rows, TransactionPart part) {
         int slot = Slots.computeSlot(part.key());
-        return Stream.of(
-                        createKey(slot, part.attemptId()),
-                        TransactionRows.createIntentKey(slot, part.attemptId()),
-                        TransactionRows.createDecisionKey(slot, part.attemptId()))
-                .anyMatch(key -> rows.getRow(key) != null);
+        // A lost home aborts an intent that remains.
+        return part.kind() == Kind.PEER
+                ? rows.getRow(createKey(slot, part.attemptId())) != null
+                : Stream.of(
+                                createKey(slot, part.attemptId()),
+                                TransactionRows.createIntentKey(slot, part.attemptId()),
+                                TransactionRows.createDecisionKey(slot, part.attemptId()))
+                        .anyMatch(key -> rows.getRow(key) != null);
     }
 
     private static void addOtherParts(byte[] key, byte[] row, SlotRange slots, List<TransactionPart> parts) {
         if (key[0] == RowTables.TRANSACTIONS) {
             if (TransactionRows.isDecision(key) && !TransactionRows.isForeign(key, slots)) {
-                addParticipants(TransactionRows.copyAttemptId(key), CommitDecision.decodeValue(row), parts);
+                addParticipants(
+                        TransactionRows.copyAttemptId(key), CommitDecision.decodeValue(row), Kind.PARTICIPANT, parts);
             }
         } else if (slots.containsSlot((short) ByteBuffer.wrap(key).getLong(1))) {
             byte[] attemptId = Arrays.copyOfRange(key, ATTEMPT_OFFSET, key.length);
             CommitDecision decision = CommitDecision.decodeValue(Arrays.copyOfRange(row, 1, row.length));
             if (row[0] == Role.HOME.code) {
-                addParticipants(attemptId, decision, parts);
+                addParticipants(attemptId, decision, Kind.PARTICIPANT, parts);
             } else if (row[0] == Role.WRITER.code) {
+                List<byte[]> writerKeys = listOtherWriters(decision, 0);
+                Kind homeKind = decision.mayWrite(0) ? Kind.HOME : Kind.READING_HOME;
                 parts.add(new TransactionPart(
-                        attemptId, decision.homeKey(), decision.listParticipantKeys(), TransactionPart.HOME_SEQUENCE));
+                        attemptId, decision.homeKey(), writerKeys, decision.homeSequence(), homeKind));
+                if (writerKeys.size() > 1) {
+                    addParticipants(attemptId, decision, Kind.PEER, parts);
+                }
             }
         }
     }
 
-    private static void addParticipants(byte[] attemptId, CommitDecision decision, List<TransactionPart> parts) {
-        List<byte[]> participantKeys = decision.listParticipantKeys();
-        for (int index = 0; index < participantKeys.size(); index++) {
-            List<byte[]> otherKeys = new ArrayList<>(participantKeys);
-            otherKeys.remove(index);
-            otherKeys.addFirst(decision.homeKey());
-            parts.add(new TransactionPart(
-                    attemptId,
-                    participantKeys.get(index),
-                    otherKeys,
-                    decision.participants().get(index).prepareSequence()));
+    /** Adds those that write. */
+    private static void addParticipants(
+            byte[] attemptId, CommitDecision decision, Kind kind, List<TransactionPart> parts) {
+        for (int index = 0; index < decision.participants().size(); index++) {
+            CommitDecision.Participant participant = decision.participants().get(index);
+            if (decision.mayWrite(1 + index)) {
+                parts.add(new TransactionPart(
+                        attemptId,
+                        participant.key(),
+                        listOtherWriters(decision, 1 + index),
+                        participant.prepareSequence(),
+                        kind));
+            }
         }
+    }
+
+    private static List<byte[]> listOtherWriters(CommitDecision decision, int partIndex) {
+        return IntStream.rangeClosed(0, decision.participants().size())
+                .filter(otherIndex -> otherIndex != partIndex && decision.mayWrite(otherIndex))
+                .mapToObj(decision::getKey)
+                .toList();
     }
 
     /** No command may read or write a discarded range. */

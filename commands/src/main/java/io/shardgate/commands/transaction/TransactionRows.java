@@ -17,7 +17,7 @@ import java.util.OptionalInt;
 
 /**
  * The keys of {@link RowTables#TRANSACTIONS}: the table, the slot in 2 bytes, the kind of row and the attempt ID. The table's first key
- * is a <em>marker</em>, which a shard has from its first transaction on. It is empty, or holds the watermark of the {@link Receipts}.
+ * is a <em>marker</em>, which a shard has from its first transaction on. It holds the watermark of the {@link Receipts}. While that is 0, it is empty if that transaction had no receipts.
  */
 public final class TransactionRows {
     static final byte[] MARKER_KEY = RowTables.createStartKey(RowTables.TRANSACTIONS);
@@ -43,8 +43,10 @@ public final class TransactionRows {
         return rows.findRecord(MARKER_KEY) != null;
     }
 
-    public static void saveMarker(RowBuffer rows) {
-        rows.putRow(MARKER_KEY, Objects.requireNonNullElse(rows.copyRow(MARKER_KEY), new byte[0]));
+    public static void saveMarker(RowBuffer rows, boolean usesReceipts) {
+        rows.putRow(
+                MARKER_KEY,
+                Objects.requireNonNullElse(rows.copyRow(MARKER_KEY), new byte[usesReceipts ? Long.BYTES : 0]));
     }
 
     /** Returns whether {@code change} of this table stores a decision or deletes an intent. Only such a write applies a transaction's steps. */

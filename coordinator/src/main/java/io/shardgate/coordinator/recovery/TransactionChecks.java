@@ -12,9 +12,12 @@ import io.shardgate.core.message.ReceiptMessage.ReceiptReply;
 import io.shardgate.core.message.ReceiptMessage.ReceiptScan;
 import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.topology.TransactionPart;
+import io.shardgate.core.topology.TransactionPart.Kind;
 import io.shardgate.protocol.command.PoolTable;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,7 +53,8 @@ public final class TransactionChecks {
                             .map(shard -> new ReceiptCursor(shard.id))
                             .toList(),
                     List.of(),
-                    0);
+                    0,
+                    false);
         }
         PageCheck check = checksByRequestId.computeIfAbsent(requestId, _ -> new PageCheck(requestId, cursor));
         if (!check.advanceCheck()) {
@@ -58,16 +62,41 @@ public final class TransactionChecks {
         }
         checksByRequestId.remove(requestId);
         return new LostParts(
-                check.lostParts, check.nextCursors, List.copyOf(check.uncheckedShardIds), check.watermarkMillis);
+                selectLostWriters(check.missingParts),
+                check.nextCursors,
+                List.copyOf(check.uncheckedShardIds),
+                check.watermarkMillis,
+                check.lacksEarlyReceipts);
     }
 
     public void handleReply(ReceiptReply reply) {
         checksByRequestId.values().forEach(check -> check.handleReply(reply));
     }
 
+    /** Returns the lost parts that write, of the attempts that have kept another write. All parts that one row names are in one page. */
+    private static List<TransactionPart> selectLostWriters(List<TransactionPart> missingParts) {
+        List<TransactionPart> lostWriters = new ArrayList<>();
+        for (List<TransactionPart> parts : missingParts.stream()
+                .collect(Collectors.groupingBy(
+                        part -> ByteBuffer.wrap(part.attemptId()), LinkedHashMap::new, Collectors.toList()))
+                .values()) {
+            boolean isHomeLost =
+                    parts.stream().anyMatch(part -> part.kind() == Kind.HOME || part.kind() == Kind.READING_HOME);
+            List<TransactionPart> writers = parts.stream()
+                    .filter(part -> part.kind() != Kind.READING_HOME && (isHomeLost || part.kind() != Kind.PEER))
+                    .toList();
+            Set<ByteBuffer> lostKeys =
+                    writers.stream().map(part -> ByteBuffer.wrap(part.key())).collect(Collectors.toSet());
+            writers.stream()
+                    .filter(part -> part.otherKeys().stream().anyMatch(key -> !lostKeys.contains(ByteBuffer.wrap(key))))
+                    .forEach(lostWriters::add);
+        }
+        return lostWriters;
+    }
+
     private final class PageCheck {
         private final ReceiptCursor cursor;
-        private final List<TransactionPart> lostParts = new ArrayList<>();
+        private final List<TransactionPart> missingParts = new ArrayList<>();
         private final List<ReceiptCursor> nextCursors = new ArrayList<>();
         private final Set<Integer> uncheckedShardIds = new TreeSet<>();
         private final Map<Integer, ReceiptMessage> openQueriesByShardId = new TreeMap<>();
@@ -76,6 +105,7 @@ public final class TransactionChecks {
         private long deadlineMillis = context.getMillis() + REPLY_TIMEOUT_MILLIS;
         private long resendMillis;
         private long watermarkMillis;
+        private boolean lacksEarlyReceipts;
 
         PageCheck(long requestId, ReceiptCursor cursor) {
             this.cursor = cursor;
@@ -106,9 +136,10 @@ public final class TransactionChecks {
             }
             openQueriesByShardId.remove(reply.shardId());
             watermarkMillis = Math.max(watermarkMillis, reply.watermarkMillis());
+            lacksEarlyReceipts |= reply.lacksEarlyReceipts();
             deadlineMillis = context.getMillis() + REPLY_TIMEOUT_MILLIS;
             if (query instanceof ReceiptLookup) {
-                lostParts.addAll(reply.parts());
+                missingParts.addAll(reply.parts());
                 return;
             }
             if (reply.nextKey() != null) {

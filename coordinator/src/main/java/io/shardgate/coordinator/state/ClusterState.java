@@ -63,7 +63,7 @@ public final class ClusterState {
         this.cluster = stored.cluster();
         this.pools = stored.pools();
         this.durableCatalog = pools.catalog();
-        this.recoveryRecords = new RecoveryRecords(context.writer, stored);
+        this.recoveryRecords = new RecoveryRecords(context.writer, publisher, stored);
         this.appointments = new AppointmentHistory(context, stored.appointments());
         this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
         this.requestLog = new RequestLog(context.writer, stored.requests());

@@ -52,6 +52,7 @@ public final class MapPublisher {
     private final long streamId;
     private long clusterId;
     private long version = 1;
+    private long minRecoveryTimeMillis = MapUpdate.NO_RECOVERY_TIME_MILLIS;
     private long flushedAtMillis = CoordinatorContext.NEVER;
 
     public MapPublisher(CoordinatorContext context) {
@@ -83,6 +84,11 @@ public final class MapPublisher {
                             .filter(route -> ShardIds.getRootId(route.shardId()) >= firstNewPool.firstShardId())
                             .forEach(this::publishShard));
         }
+    }
+
+    void publishMinRecoveryTime(long timeMillis) {
+        minRecoveryTimeMillis = timeMillis;
+        advanceVersion();
     }
 
     void publishShard(ShardRoute route) {
@@ -197,7 +203,8 @@ public final class MapPublisher {
                 clusterId == 0 ? List.of() : listChanges(shardRoutes, baseVersion, isIdIncluded),
                 listChanges(groupRoutes, baseVersion, isIdIncluded),
                 listChanges(removals, baseVersion, isIdIncluded),
-                pools.version() > baseVersion ? pools.value() : PoolCatalog.EMPTY);
+                pools.version() > baseVersion ? pools.value() : PoolCatalog.EMPTY,
+                minRecoveryTimeMillis);
     }
 
     private static <T> List<T> listChanges(

@@ -4,6 +4,7 @@ import io.shardgate.coordinator.metadata.LostRangesRecord;
 import io.shardgate.coordinator.metadata.LostRangesRecord.KnownCopy;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import java.util.HashMap;
 import java.util.List;
@@ -14,10 +15,18 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryRecords {
     private final MetadataWriter writer;
     private final Map<Integer, LostRangesRecord> recordsByShardId = new HashMap<>();
+    private final MapPublisher publisher;
+    private long minRecoveryTimeMillis = MapUpdate.NO_RECOVERY_TIME_MILLIS;
 
-    RecoveryRecords(MetadataWriter writer, StoredMetadata stored) {
+    RecoveryRecords(MetadataWriter writer, MapPublisher publisher, StoredMetadata stored) {
         this.writer = writer;
-        stored.lostRanges().forEach(entry -> recordsByShardId.put(entry.shardId(), entry));
+        this.publisher = publisher;
+        stored.lostRanges().forEach(this::putRecord);
+    }
+
+    /** Returns the {@code recoveryTimeMillis} of a new recovery. These times ascend in the whole cluster, whatever the clocks show. */
+    public long computeRecoveryTimeMillis(long wallClockMillis) {
+        return Math.max(wallClockMillis, minRecoveryTimeMillis);
     }
 
     public void recordLostRanges(int shardId, List<SequenceRange> lostRanges) {
@@ -61,8 +70,18 @@ public final class RecoveryRecords {
 
     private void saveRecord(LostRangesRecord changed) {
         if (!changed.equals(getRecord(changed.shardId()))) {
-            recordsByShardId.put(changed.shardId(), changed);
+            putRecord(changed);
             writer.putEntry(changed);
+        }
+    }
+
+    private void putRecord(LostRangesRecord entry) {
+        recordsByShardId.put(entry.shardId(), entry);
+        for (SequenceRange range : entry.lostRanges()) {
+            if (range.recoveryTimeMillis() >= minRecoveryTimeMillis) {
+                minRecoveryTimeMillis = range.recoveryTimeMillis() + 1;
+                publisher.publishMinRecoveryTime(minRecoveryTimeMillis);
+            }
         }
     }
 }

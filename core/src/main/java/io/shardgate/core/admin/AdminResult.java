@@ -54,12 +54,14 @@ public sealed interface AdminResult {
      * @param nextCursors what remains to be checked in place of the command's cursor
      * @param uncheckedShardIds the shards that have not answered
      * @param watermarkMillis the attempts before this time may have no receipts
+     * @param lacksEarlyReceipts whether trades from before the format level of receipts may follow the watermark
      */
     @Tag(560)
     record LostParts(
             @Tag(1) List<TransactionPart> parts,
             @Tag(2) List<ReceiptCursor> nextCursors,
             @Tag(3) List<Integer> uncheckedShardIds,
-            @Tag(4) long watermarkMillis)
+            @Tag(4) long watermarkMillis,
+            @Tag(620) boolean lacksEarlyReceipts)
             implements AdminResult {}
 }

@@ -7,7 +7,6 @@ import io.shardgate.core.admin.AdminResult.LostParts;
 import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.topology.TransactionPart;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -22,34 +21,32 @@ import java.util.function.Function;
  * @param lostParts in the order of their attempts' times
  * @param uncheckedShardIds unless this is empty, {@code lostParts} may be incomplete
  * @param watermarkMillis the attempts before this time were not checked
+ * @param lacksEarlyReceipts whether trades from before the format level of receipts may follow the watermark
  */
-public record TransactionCheck(List<TransactionPart> lostParts, List<Integer> uncheckedShardIds, long watermarkMillis) {
+public record TransactionCheck(
+        List<TransactionPart> lostParts,
+        List<Integer> uncheckedShardIds,
+        long watermarkMillis,
+        boolean lacksEarlyReceipts) {
     public static TransactionCheck checkAllShards(Function<CheckTransactions, LostParts> executor) {
         Map<String, TransactionPart> partsByName = new TreeMap<>();
         Set<Integer> uncheckedShardIds = new TreeSet<>();
         long watermarkMillis = 0;
+        boolean lacksEarlyReceipts = false;
         Deque<ReceiptCursor> cursors =
                 new ArrayDeque<>(executor.apply(new CheckTransactions(null)).nextCursors());
         while (!cursors.isEmpty()) {
             LostParts page = executor.apply(new CheckTransactions(cursors.removeFirst()));
             for (TransactionPart part : page.parts()) {
-                partsByName.merge(
-                        new String(part.attemptId(), ISO_8859_1) + new String(part.key(), ISO_8859_1),
-                        part,
-                        TransactionCheck::mergeParts);
+                partsByName.putIfAbsent(
+                        new String(part.attemptId(), ISO_8859_1) + new String(part.key(), ISO_8859_1), part);
             }
             cursors.addAll(page.nextCursors());
             uncheckedShardIds.addAll(page.uncheckedShardIds());
             watermarkMillis = Math.max(watermarkMillis, page.watermarkMillis());
+            lacksEarlyReceipts |= page.lacksEarlyReceipts();
         }
-        return new TransactionCheck(List.copyOf(partsByName.values()), List.copyOf(uncheckedShardIds), watermarkMillis);
-    }
-
-    /** Each participant of a lost home names only its own key. */
-    private static TransactionPart mergeParts(TransactionPart first, TransactionPart second) {
-        Set<byte[]> otherKeys = new TreeSet<>(Arrays::compareUnsigned);
-        otherKeys.addAll(first.otherKeys());
-        otherKeys.addAll(second.otherKeys());
-        return new TransactionPart(first.attemptId(), first.key(), List.copyOf(otherKeys), first.prepareSequence());
+        return new TransactionCheck(
+                List.copyOf(partsByName.values()), List.copyOf(uncheckedShardIds), watermarkMillis, lacksEarlyReceipts);
     }
 }

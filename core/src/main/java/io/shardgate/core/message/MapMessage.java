@@ -59,6 +59,8 @@ public sealed interface MapMessage extends Message {
      * router keeps the newer of its own route and the listed one.
      * {@code shardCount} is that of the default pool, or 0 before the cluster is initialized. {@code pools} is empty unless
      * it changed after {@code baseVersion}.
+     *
+     * @param minRecoveryTimeMillis exceeds the {@code recoveryTimeMillis} of every past forced recovery, and of no later one; 0 from release 0.3.0
      */
     @Tag(121)
     record MapUpdate(
@@ -70,8 +72,35 @@ public sealed interface MapMessage extends Message {
             @Tag(6) List<ShardRoute> shards,
             @Tag(7) List<GroupRoute> groups,
             @Tag(8) List<Integer> removedGroupIds,
-            @Tag(9) PoolCatalog pools)
-            implements MapMessage {}
+            @Tag(9) PoolCatalog pools,
+            @Tag(620) long minRecoveryTimeMillis)
+            implements MapMessage {
+        /** The {@code minRecoveryTimeMillis} of a cluster without a forced recovery. */
+        public static final long NO_RECOVERY_TIME_MILLIS = 1;
+
+        public MapUpdate(
+                long clusterId,
+                int shardCount,
+                long streamId,
+                long baseVersion,
+                long version,
+                List<ShardRoute> shards,
+                List<GroupRoute> groups,
+                List<Integer> removedGroupIds,
+                PoolCatalog pools) {
+            this(
+                    clusterId,
+                    shardCount,
+                    streamId,
+                    baseVersion,
+                    version,
+                    shards,
+                    groups,
+                    removedGroupIds,
+                    pools,
+                    NO_RECOVERY_TIME_MILLIS);
+        }
+    }
 
     /**
      * The requests that one event loop of a router has routed, by shard. Routers send it only in a cluster of several regions.

@@ -24,6 +24,7 @@ public sealed interface ReceiptMessage extends Message {
      *
      * @param nextKey where a scan continues; null at its end, and after a lookup
      * @param watermarkMillis the shard has discarded the receipts of earlier attempts
+     * @param lacksEarlyReceipts whether trades from before the format level of receipts may follow the watermark
      */
     @Tag(562)
     record ReceiptReply(
@@ -31,7 +32,8 @@ public sealed interface ReceiptMessage extends Message {
             @Tag(2) int shardId,
             @Tag(3) List<TransactionPart> parts,
             @Tag(4) byte @Nullable [] nextKey,
-            @Tag(5) long watermarkMillis)
+            @Tag(5) long watermarkMillis,
+            @Tag(620) boolean lacksEarlyReceipts)
             implements ReceiptMessage {}
 
     /** Tells a primary that every member of every group was current {@code ageMillis} ago, so no forced recovery needs older receipts. */

@@ -7,14 +7,28 @@ import java.util.List;
  * One slot's part of a transaction that has taken effect in another slot.
  *
  * @param key a key of this part
- * @param otherKeys a key of each other part that is known
- * @param prepareSequence the sequence of the write that stored a participant's intent, or {@link #HOME_SEQUENCE}
+ * @param otherKeys a key of each other part that writes
+ * @param sequence one at which the part had its intent or its decision, or {@link #UNKNOWN_SEQUENCE}
  */
 public record TransactionPart(
         @Tag(1) byte[] attemptId,
         @Tag(2) byte[] key,
         @Tag(3) List<byte[]> otherKeys,
-        @Tag(4) long prepareSequence) {
-    /** A home has no intent, and its participants do not know the sequence of its decision. */
-    public static final long HOME_SEQUENCE = 0;
+        @Tag(4) long sequence,
+        @Tag(620) Kind kind) {
+    public static final long UNKNOWN_SEQUENCE = 0;
+
+    public enum Kind {
+        /** A participant that its home names. */
+        @Tag(1)
+        PARTICIPANT,
+        @Tag(2)
+        HOME,
+        /** A home without a write step. Its loss only aborts the participants that have not resolved their intents. */
+        @Tag(3)
+        READING_HOME,
+        /** A participant that another one names. It is lost if it has no receipt, and its home is lost. */
+        @Tag(4)
+        PEER
+    }
 }

@@ -66,7 +66,7 @@ final class StorePurger {
     private byte @Nullable [] findOpenRequest(byte[] requestKey, byte[] proofKey) throws RocksDBException {
         byte[] request = calls.getDatabase().get(requestKey);
         return request == null
-                        || request.length == 0
+                        || Arrays.equals(request, new byte[request.length])
                         || Arrays.equals(request, calls.getDatabase().get(proofKey))
                 ? null
                 : request;

@@ -86,12 +86,13 @@ public enum CommandType {
     SHARDPOOLS(1, Category.INTERNAL, Layout.NO_KEY),
     /** See {@link InternalCommands#createScan}. */
     SHARDSCAN(-3, Category.INTERNAL, Layout.NO_KEY),
-    // See CommitCommands for these five.
+    // See CommitCommands for these six.
     TXNPREPARE(-9, Category.INTERNAL, Layout.NO_KEY),
     TXNDECIDE(-9, Category.INTERNAL, Layout.NO_KEY),
     TXNQUERY(3, Category.INTERNAL, Layout.KEY),
-    TXNRESOLVE(4, Category.INTERNAL, Layout.KEY),
-    TXNFORGET(-3, Category.INTERNAL, Layout.KEY);
+    TXNRESOLVE(-4, Category.INTERNAL, Layout.KEY),
+    TXNFORGET(-3, Category.INTERNAL, Layout.KEY),
+    TXNVOTES(3, Category.INTERNAL, Layout.KEY);
 
     /** Who may send a command, and whether it writes. A transaction writes if one of its steps does. */
     public enum Category {

@@ -9,6 +9,7 @@ import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds and reads the internal commands of two-phase commit, which docs/internals/transactions.md describes. Each starts with a key of its slot
@@ -35,6 +36,8 @@ public final class CommitCommands {
 
     private static final String RETRY_PREFIX = "TXNRETRY ";
     private static final byte[] RETRY_REPLY_PREFIX = ("-" + RETRY_PREFIX).getBytes(US_ASCII);
+    private static final byte[] RESOLVE_ARITY_ERROR =
+            RespWriter.encodeError(Arguments.formatArityError(CommandType.TXNRESOLVE.getLowerCaseName()));
 
     /**
      * One attempt of a transaction.
@@ -90,6 +93,35 @@ public final class CommitCommands {
     /** Applies the attempt's intent if it has {@code prepareSequence}, and otherwise drops it. */
     public static DataCommand createResolve(byte[] key, byte[] attemptId, long prepareSequence) {
         return createCommand(CommandType.TXNRESOLVE, List.of(key, attemptId, Arguments.formatInteger(prepareSequence)));
+    }
+
+    /** Like the other method. The receipt keeps {@code decision}, which a node of 0.3.0 refuses with an {@linkplain #isResolveArityError error}. */
+    public static DataCommand createResolve(
+            byte[] key, byte[] attemptId, long prepareSequence, CommitDecision decision) {
+        return createCommand(
+                CommandType.TXNRESOLVE,
+                List.of(key, attemptId, Arguments.formatInteger(prepareSequence), decision.encodeValue()));
+    }
+
+    public static boolean isResolveArityError(byte[] reply) {
+        return Arrays.equals(reply, RESOLVE_ARITY_ERROR);
+    }
+
+    /** A read, whose reply is a null or a bulk string with the {@link StoredVote}s in the record of {@code requestId}. */
+    public static DataCommand createVotesRead(byte[] key, byte[] requestId) {
+        return CommandTable.parseRouterCommand(
+                new byte[][] {InternalCommands.encodeName(CommandType.TXNVOTES), key, requestId});
+    }
+
+    /** Returns the {@link CommitDecision#readerMask} of {@code transaction}. */
+    public static int computeReaderMask(DataCommand transaction, byte[] partIndexes) {
+        int partMask = 0;
+        int writerMask = 0;
+        for (int stepIndex = 0; stepIndex < partIndexes.length; stepIndex++) {
+            partMask |= 1 << partIndexes[stepIndex];
+            writerMask |= transaction.steps().get(stepIndex).isWrite() ? 1 << partIndexes[stepIndex] : 0;
+        }
+        return partMask & ~writerMask;
     }
 
     /** Deletes decisions of one shard. {@code keysAndAttemptIds} alternates between a home key and its attempt ID. */
@@ -151,6 +183,10 @@ public final class CommitCommands {
 
     public static long getPrepareSequence(DataCommand resolve) {
         return Arguments.parseInteger(resolve.arguments()[3]);
+    }
+
+    public static byte @Nullable [] findEncodedDecision(DataCommand resolve) {
+        return resolve.arguments().length > 4 ? resolve.arguments()[4] : null;
     }
 
     /** Returns the {@code TXN} of all steps in the {@code arguments} of a prepare or a decide command. */

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,17 @@ public final class PoolTable {
             return ShardIds.getSlots(
                     shardId,
                     new SlotRange(Slots.getFirstSlot(rootIndex, shardCount), Slots.getLastSlot(rootIndex, shardCount)));
+        }
+
+        /** Returns some key of {@code slot}, after about 16,000 checksums. */
+        public byte[] createKey(int slot) {
+            String prefix = index == 0 ? "{" : "{@" + name + ":";
+            for (int number = 0; ; number++) {
+                byte[] key = (prefix + number + "}").getBytes(US_ASCII);
+                if (Slots.computeSlot(key) == slot) {
+                    return key;
+                }
+            }
         }
 
         /** Returns a number for {@code slot} that is unique among the slots of all pools. */
@@ -257,9 +269,39 @@ public final class PoolTable {
         return next;
     }
 
+    /** Identifies the pool of {@code key} for a process without a table. It is 0 if the key names none. */
+    public static int computePoolHash(byte[] key) {
+        byte[] tag = Slots.getHashTag(key);
+        return computePrefixHash(tag, getPoolPrefixLength(tag));
+    }
+
+    /** Returns the pool of a result of {@link #computePoolHash}, or null if this table lacks it. */
+    public @Nullable Pool findPoolByHash(int poolHash) {
+        if (!hasPools || poolHash == 0) {
+            return pools[0];
+        }
+        return Arrays.stream(pools)
+                .filter(pool ->
+                        computePrefixHash(tagPrefixes[pool.index()], tagPrefixes[pool.index()].length) == poolHash)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static int computePrefixHash(byte[] tag, int prefixLength) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(tag, 0, prefixLength);
+        return (int) checksum.getValue();
+    }
+
+    /** Returns the length of {@code @NAME:} at the start of {@code tag}, or 0. */
+    private static int getPoolPrefixLength(byte[] tag) {
+        int prefixLength = tag.length > 0 && tag[0] == '@' ? Slots.findByte(tag, ':', 1) + 1 : 0;
+        return prefixLength > tag.length ? 0 : prefixLength;
+    }
+
     private Pool getPoolOfTag(byte[] tag) {
-        int prefixLength = tag.length > 0 && tag[0] == '@' ? Slots.findByte(tag, ':', 1) + 1 : Integer.MAX_VALUE;
-        if (prefixLength > tag.length) {
+        int prefixLength = getPoolPrefixLength(tag);
+        if (prefixLength == 0) {
             return pools[0];
         }
         for (int index = 0; index < pools.length; index++) {

@@ -49,6 +49,9 @@ final class DataCommands {
     private final SequenceFloors floors;
     private final CommandBatcher batcher;
 
+    /** A stored reply has shown a transaction without the sequence of a participant, so no floor covers that part. */
+    private boolean lacksFloor;
+
     DataCommands(Router router, CommandPipeline pipeline, CreditAccount account, ClientState client) {
         this.client = client;
         this.router = router;
@@ -119,6 +122,7 @@ final class DataCommands {
                 session == null || pending.isWrite ? NO_SEQUENCE : computeFloor(part.shardId(), slots),
                 session != null
                         && (session.isFresh()
+                                || lacksFloor
                                 || slots.length == 0
                                 || (!pending.isWrite && !session.token().allowsTokenRead(part.shardId()))),
                 session == null ? null : session.requestId(),
@@ -137,6 +141,7 @@ final class DataCommands {
                     floors.recordResult(slot, result);
                 }
             }
+            lacksFloor |= result.hasUnknownParticipant();
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
             }

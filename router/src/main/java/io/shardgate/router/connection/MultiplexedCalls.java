@@ -289,7 +289,7 @@ final class MultiplexedCalls {
             throw new CommandException(Arguments.formatArityError("call"));
         }
         CallEntries entries = CallEntries.parseEntries(arguments[2], supportsEntries, router.getClusterId());
-        long sequence = entries.sequence();
+        long sequence = supportsEntries ? entries.sequence() : FoldedSequences.widenIfExact(entries.sequence());
         long freshFlag = Arguments.parseInteger(arguments[3]);
         if (sequence < NO_SEQUENCE || freshFlag < 0 || freshFlag > 1) {
             throw new CommandException(
@@ -346,16 +346,17 @@ final class MultiplexedCalls {
         return !supportsSplits && !ShardIds.isRoot(shardId);
     }
 
-    private long computeEntry(CallResult result, long tokenSequence) {
+    private long computeEntry(CallResult result, long tokenSequence, long minRecoveryTimeMillis) {
         if (replacesFoldedEntry(result.shardId())) {
-            return result.computeTokenEntry(FoldedSequences.discardIfFolded(tokenSequence));
+            return Math.max(
+                    result.computeTokenEntry(FoldedSequences.discardIfFolded(tokenSequence)),
+                    supportsEntries ? result.computeFoldedEntry(tokenSequence) : NO_SEQUENCE);
         }
         long entry = result.isDuplicateResult() && tokenSequence == NO_SEQUENCE
                 ? FoldedSequences.foldSequence(result.committedSequence())
                 : result.computeTokenEntry(tokenSequence);
         return entry != NO_SEQUENCE && isFolding(result.shardId())
-                ? FoldedSequences.foldSequence(
-                        tokenSequence, router.getEnvironment().getWallClockMillis())
+                ? FoldedSequences.foldSequence(tokenSequence, minRecoveryTimeMillis)
                 : entry;
     }
 
@@ -441,6 +442,9 @@ final class MultiplexedCalls {
         private final long tokenSequence;
         private final long requestBytes;
 
+        /** A recovery that the router learns of later may lose this call's write. */
+        private final long minRecoveryTimeMillis = router.getMinRecoveryTimeMillis();
+
         /** The client records the reply under the shard of the first key, although a split may have separated the others meanwhile. */
         private final boolean readsSeveralSlots;
 
@@ -472,7 +476,7 @@ final class MultiplexedCalls {
         }
 
         private void writeResult(CallResult result, byte[] reply) {
-            long entry = computeEntry(result, tokenSequence);
+            long entry = computeEntry(result, tokenSequence, minRecoveryTimeMillis);
             boolean dropsEntries =
                     result.dropsOtherEntries(tokenSequence) || (readsSeveralSlots && result.sequence() != NO_SEQUENCE);
             List<CallResult.Participant> participants = result.participants();

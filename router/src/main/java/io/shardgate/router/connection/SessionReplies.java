@@ -26,8 +26,7 @@ final class SessionReplies {
         SessionToken newToken = token;
         for (CallResult result : results) {
             if (result.sequence() != NO_SEQUENCE) {
-                newToken = newToken.raiseEntry(
-                                result.shardId(), result.computeTokenEntry(getUnfoldedEntry(token, result)))
+                newToken = newToken.raiseEntry(result.shardId(), computeEntry(token, result))
                         .foldOlderDescendants(result.shardId(), result.sequence());
             }
         }
@@ -36,9 +35,6 @@ final class SessionReplies {
                     && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
                 newToken = newToken.foldOtherEntries(result.shardId());
             }
-            if (result.isDuplicateResult()) {
-                newToken = newToken.addParticipant(result.shardId(), result.committedSequence());
-            }
             for (CallResult.Participant participant : result.participants()) {
                 newToken = newToken.addParticipant(participant.shardId(), participant.sequence());
             }
@@ -46,8 +42,11 @@ final class SessionReplies {
         return newToken;
     }
 
-    private static long getUnfoldedEntry(SessionToken token, CallResult result) {
-        return FoldedSequences.discardIfFolded(token.getInheritedSequence(result.shardId()));
+    /** Returns {@code NO_SEQUENCE} if the entry must not change. */
+    private static long computeEntry(SessionToken token, CallResult result) {
+        long entry = token.getInheritedSequence(result.shardId());
+        return Math.max(
+                result.computeTokenEntry(FoldedSequences.discardIfFolded(entry)), result.computeFoldedEntry(entry));
     }
 
     /** Returns whether a node's {@code reply} is an error that may reveal a state which the session's token does not cover. */
@@ -55,10 +54,10 @@ final class SessionReplies {
         if (session == null || reply[0] != '-' || result.sequence() == NO_SEQUENCE) {
             return false;
         }
-        long entry = getUnfoldedEntry(session.token(), result);
-        boolean isRaised = entry != NO_SEQUENCE && result.computeTokenEntry(entry) > entry;
-        boolean dropsEntries = result.dropsOtherEntries(session.token().getInheritedSequence(result.shardId()))
-                && session.token().hasOtherUnfoldedEntry(result.shardId());
+        long entry = session.token().getInheritedSequence(result.shardId());
+        boolean isRaised = entry != NO_SEQUENCE && computeEntry(session.token(), result) > entry;
+        boolean dropsEntries =
+                result.dropsOtherEntries(entry) && session.token().hasOtherUnfoldedEntry(result.shardId());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }

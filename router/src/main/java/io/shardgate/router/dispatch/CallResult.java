@@ -6,7 +6,9 @@ import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.ShardIds;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The outcome of a {@link ShardRequest}.
@@ -16,7 +18,7 @@ import java.util.List;
  * @param transactionSequence see {@link io.shardgate.core.message.DataMessage.DataReply}
  * @param shardId the shard under which a session records {@code sequence}, which a split may have changed since the request
  * @param participants those of a transaction on several slots
- * @param committedSequence the node's newest sequence, at least {@code sequence}. The folded entry of a duplicate gets it, because its shard
+ * @param committedSequence the node's newest sequence, at least {@code sequence}. The open-ended entry of a duplicate gets it, because its shard
  *     would refuse the original's if a forced recovery has kept that write
  */
 public record CallResult(
@@ -87,6 +89,10 @@ public record CallResult(
         return reply[0] == '-';
     }
 
+    public boolean hasUnknownParticipant() {
+        return status == Status.DUPLICATE && participants.stream().anyMatch(participant -> participant.sequence() == 0);
+    }
+
     /** Returns whether the reply is the result of an earlier write, which needs at least a folded entry. */
     public boolean isDuplicateResult() {
         return status == Status.DUPLICATE && !isError();
@@ -102,6 +108,19 @@ public record CallResult(
             return NO_SEQUENCE;
         }
         return Math.max(sequence, tokenSequence);
+    }
+
+    /**
+     * Returns the exact folded entry that replaces a missing or exact {@code entry} after a reply that cannot unfold it, or
+     * {@code NO_SEQUENCE}. An open-ended entry covers the reply already.
+     */
+    public long computeFoldedEntry(long entry) {
+        boolean isReplaced = FoldedSequences.isExact(entry)
+                ? status == Status.DUPLICATE || isError()
+                : entry == NO_SEQUENCE && isDuplicateResult();
+        return isReplaced && sequence != NO_SEQUENCE
+                ? FoldedSequences.foldExactly(Math.max(FoldedSequences.unfoldSequence(entry), sequence))
+                : NO_SEQUENCE;
     }
 
     /**
@@ -129,9 +148,12 @@ public record CallResult(
 
     /** Returns this result of a home as that of its whole transaction. {@code partResults} are those of its reads or votes. */
     public CallResult asTransactionResult(List<CallResult> partResults) {
-        List<Participant> otherShards = partResults.stream()
+        Map<Integer, Long> sequencesByShardId = new LinkedHashMap<>();
+        partResults.stream()
                 .filter(part -> sequence != NO_SEQUENCE && part.shardId != shardId)
-                .map(part -> new Participant(part.shardId, part.sequence))
+                .forEach(part -> sequencesByShardId.merge(part.shardId, part.sequence, Math::min));
+        List<Participant> otherShards = sequencesByShardId.entrySet().stream()
+                .map(entry -> new Participant(entry.getKey(), entry.getValue()))
                 .toList();
         return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId, otherShards, committedSequence);
     }

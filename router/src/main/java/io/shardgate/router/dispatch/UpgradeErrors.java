@@ -6,6 +6,7 @@ import io.shardgate.protocol.ErrorCode;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /** Invariant: a router sends only commands that it has parsed, so only a node of an earlier release fails to parse one. A later one refuses the same writes until the format level is raised. Neither has changed anything. */
@@ -23,6 +24,10 @@ public final class UpgradeErrors {
     /** Returns the error that names the upgrade if {@code reply} is a parse error of {@code command}, and otherwise {@code reply}. */
     public static byte[] convertReply(DataCommand command, byte[] reply) {
         return isParseError(command, reply) ? ERROR : reply;
+    }
+
+    public static boolean isUpgradeError(byte[] convertedReply) {
+        return Arrays.equals(convertedReply, ERROR);
     }
 
     static boolean isParseError(DataCommand command, byte[] reply) {

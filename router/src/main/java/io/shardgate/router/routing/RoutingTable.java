@@ -1,5 +1,6 @@
 package io.shardgate.router.routing;
 
+import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -43,6 +44,7 @@ public final class RoutingTable {
     private PoolCatalog catalog = PoolCatalog.EMPTY;
     private long clusterId;
     private long streamId;
+    private long minRecoveryTimeMillis;
 
     public RoutingTable(Environment environment) {
         this.environment = environment;
@@ -153,6 +155,20 @@ public final class RoutingTable {
         }
         int index = previous == null ? environment.getRandom().nextInt(groups.size()) : groups.indexOf(previous) + 1;
         return groups.get(index % groups.size());
+    }
+
+    /** See {@link MapUpdate}. */
+    public long getMinRecoveryTimeMillis() {
+        return minRecoveryTimeMillis;
+    }
+
+    public void setMinRecoveryTimeMillis(long timeMillis) {
+        minRecoveryTimeMillis = timeMillis;
+    }
+
+    /** Returns whether the last map update shows a forced recovery. */
+    public boolean hasHadRecovery() {
+        return minRecoveryTimeMillis > MapUpdate.NO_RECOVERY_TIME_MILLIS;
     }
 
     public void setStreamId(long streamId) {

@@ -78,9 +78,11 @@ record TransactionContext(
         if (pools.computeClusterSlot(key) == pools.computeClusterSlot(homeKey)) {
             return transaction.tokenSequence();
         }
+        return findParticipantEntry(transaction, computeShardId(key), Slots.computeSlot(key));
+    }
+
+    long findParticipantEntry(ShardRequest transaction, int shardId, int slot) {
         SessionToken entries = transaction.participantEntries();
-        return entries == null
-                ? NO_SEQUENCE
-                : pools.findTokenSequence(entries, computeShardId(key), Slots.computeSlot(key));
+        return entries == null ? NO_SEQUENCE : routes.getPools().findTokenSequence(entries, shardId, slot);
     }
 }

@@ -76,17 +76,29 @@ final class TransactionResolver {
         List<CommitDecision.Participant> participants = decision.participants();
         PartResults.collectResults(
                 participants.size(),
-                (receiver, index) -> resolveIntent(
-                        participants.get(index).key(),
-                        attemptId,
-                        participants.get(index).prepareSequence(),
-                        receiver),
+                (receiver, index) -> commitIntent(attemptId, decision, participants.get(index), receiver),
                 results -> {
                     if (results.stream().noneMatch(CallResult::isError)
                             && !reportIfIncomplete(attemptId, decision, results)) {
                         scheduleForget(decision.homeKey(), attemptId);
                     }
                     callback.run();
+                });
+    }
+
+    private void commitIntent(
+            byte[] attemptId,
+            CommitDecision decision,
+            CommitDecision.Participant participant,
+            Consumer<CallResult> callback) {
+        submitCommand(
+                CommitCommands.createResolve(participant.key(), attemptId, participant.prepareSequence(), decision),
+                result -> {
+                    if (CommitCommands.isResolveArityError(result.reply())) {
+                        resolveIntent(participant.key(), attemptId, participant.prepareSequence(), callback);
+                    } else {
+                        callback.accept(result);
+                    }
                 });
     }
 
@@ -111,7 +123,7 @@ final class TransactionResolver {
             CommitDecision decision = result.isError() ? null : CommitDecision.decodeValue(result.reply());
             if (decision != null
                     && decision.participants().stream().allMatch(participant -> canRoute(participant.key()))) {
-                applyDecision(attemptId, decision, completion);
+                applyDecision(attemptId, decision.withHomeSequence(result.sequence()), completion);
             } else {
                 completion.run();
             }

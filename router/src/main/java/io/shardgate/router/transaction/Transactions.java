@@ -14,13 +14,15 @@ import java.util.function.ObjIntConsumer;
 public final class Transactions {
     private final TransactionContext context;
     private final TransactionResolver resolver;
+    private final StoredReplies storedReplies;
 
     /** {@code submitter} routes a request of one slot, and {@code resultListener} gets the result and the cluster slot of each ordered one. */
     public Transactions(
             Environment environment,
             RoutingTable routes,
             BiConsumer<ShardRequest, Consumer<CallResult>> submitter,
-            ObjIntConsumer<CallResult> resultListener) {
+            ObjIntConsumer<CallResult> resultListener,
+            BiConsumer<Long, Runnable> poolRefresher) {
         context = new TransactionContext(
                 environment,
                 routes,
@@ -28,6 +30,12 @@ public final class Transactions {
                 resultListener,
                 TransactionMetrics.createMetrics(environment.getMetrics()));
         resolver = new TransactionResolver(context);
+        storedReplies = new StoredReplies(context, poolRefresher);
+    }
+
+    /** Passes on the {@code result} of {@code GETREPLY} or {@code CANCELREQUEST}, with the participants of a transaction that it shows. */
+    public void completeLookup(ShardRequest request, CallResult result, Consumer<CallResult> callback) {
+        storedReplies.completeLookup(request, result, callback);
     }
 
     /** Requires {@link TransactionPlan#hasSeveralParts}. The shard and the token of {@code request} are those of its first key. */
@@ -47,7 +55,7 @@ public final class Transactions {
         };
         if (request.command().isWrite()) {
             context.metrics().writeCounter().accept(1);
-            new WriteTransaction(attempts, completion).startAttempt();
+            new WriteTransaction(attempts, storedReplies, completion).startAttempt();
         } else {
             context.metrics().readCounter().accept(1);
             new ReadTransaction(attempts, completion).startAttempt();

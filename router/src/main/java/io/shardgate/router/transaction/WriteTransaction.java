@@ -2,17 +2,15 @@ package io.shardgate.router.transaction;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.protocol.ErrorCode;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.command.CommandTable;
-import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitCommands.Attempt;
 import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.CommitDecision.Participant;
-import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.CallResult.Status;
 import java.util.ArrayList;
@@ -31,10 +29,12 @@ final class WriteTransaction {
             RespWriter.encodeError("TIMEOUT the transaction has committed, but ERASETAG has erased its reply");
 
     private final Attempts attempts;
+    private final StoredReplies storedReplies;
     private final TransactionPlan plan;
     private final Consumer<CallResult> callback;
 
-    WriteTransaction(Attempts attempts, Consumer<CallResult> callback) {
+    WriteTransaction(Attempts attempts, StoredReplies storedReplies, Consumer<CallResult> callback) {
+        this.storedReplies = storedReplies;
         this.attempts = attempts;
         this.callback = callback;
         plan = attempts.plan;
@@ -74,12 +74,15 @@ final class WriteTransaction {
             callback.accept(failure);
             return;
         }
-        sendDecide(
-                attempt,
-                new CommitDecision(attempt.homeKey(), List.of()),
-                List.of(),
-                result -> callback.accept(
-                        CommitCommands.isRetryError(result.reply()) ? failure : addUnknownParticipants(result)));
+        sendDecide(attempt, new CommitDecision(attempt.homeKey(), List.of()), List.of(), result -> {
+            if (CommitCommands.isRetryError(result.reply())) {
+                callback.accept(failure);
+            } else if (result.status() == Status.DUPLICATE) {
+                completeDuplicate(List.of(), result);
+            } else {
+                callback.accept(result.asTransactionResult(List.of()));
+            }
+        });
     }
 
     private void decideAttempt(Attempt attempt, List<CallResult> votes) {
@@ -108,7 +111,9 @@ final class WriteTransaction {
             byte[] attemptId, CommitDecision decision, List<CallResult> votes, CallResult result) {
         byte[] reply = result.reply();
         if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
-            attempts.resolver.applyDecision(attemptId, decision, () -> {});
+            int readerMask = CommitCommands.computeReaderMask(plan.command(), plan.partIndexes());
+            attempts.resolver.applyDecision(
+                    attemptId, decision.withReaderMask(readerMask).withHomeSequence(result.sequence()), () -> {});
             reply = Arrays.copyOfRange(reply, COMMIT_PREFIX.length, reply.length);
             if (reply[0] == '-') {
                 // An erasure has replaced the stored reply with an error that means "not executed".
@@ -123,24 +128,24 @@ final class WriteTransaction {
         if (CommitCommands.isRetryError(reply)) {
             attempts.scheduleRetry(reply, this::startAttempt);
         } else if (result.status() == Status.DUPLICATE) {
-            completeDuplicate(attemptId, votes, result.withReply(reply));
+            completeDuplicate(votes, result.withReply(reply));
         } else {
             callback.accept(result.withReply(reply).asTransactionResult(votes));
         }
     }
 
     /**
-     * A stored reply has the home's sequence of an earlier attempt, and {@code votes} may follow later transactions. The session may record
-     * them only beside a newer sequence of the home, which this gets from a fresh read that waits for no lock.
+     * A record from below format level 5 lacks the original votes. {@code votes} may follow later transactions, so the session may record
+     * them only beside a newer sequence of the home than the stored reply's.
      */
-    private void completeDuplicate(byte[] attemptId, List<CallResult> votes, CallResult stored) {
-        DataCommand read = CommandTable.parseCommand(
-                new byte[][] {CommandType.GETREPLY.name().getBytes(US_ASCII), plan.getKey(0), attemptId});
-        attempts.context.submitPart(
+    private void completeDuplicate(List<CallResult> votes, CallResult stored) {
+        storedReplies.addParticipants(
                 attempts.request,
-                read,
+                requireNonNull(attempts.request.requestId()),
+                stored,
+                callback,
                 current -> callback.accept(
-                        current.isError()
+                        current.isError() || votes.isEmpty()
                                 ? addUnknownParticipants(stored)
                                 : current.withReply(stored.reply()).asTransactionResult(votes)));
     }

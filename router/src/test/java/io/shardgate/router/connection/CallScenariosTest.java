@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.RouterFixture;
@@ -29,19 +30,27 @@ class CallScenariosTest {
     private final RecordingClient client = new RecordingClient(fixture.router);
 
     static Stream<Named<List<String>>> listScenarios() throws IOException {
-        String text = Pattern.compile("\\bf(\\d+)")
+        String text = Pattern.compile("(-?)\\b([ef])(\\d+)")
                 .matcher(Files.readString(Path.of("../clients/testdata/call-scenarios.txt")))
-                .replaceAll(match -> Long.toString(FoldedSequences.foldSequence(Long.parseLong(match.group(1)))));
+                .replaceAll(match -> Long.toString(CallSequences.encodeSequence(
+                        match.group(2).equals("f")
+                                ? FoldedSequences.foldSequence(Long.parseLong(match.group(3)))
+                                : FoldedSequences.foldExactly(Long.parseLong(match.group(3))),
+                        !match.group(1).isEmpty())));
         return Arrays.stream(text.split("\nscenario ", -1))
                 .filter(scenario -> scenario.contains("\nnode "))
                 .map(scenario -> scenario.strip().replace("|", "\r\n").split("(?<!\r)\n", -1))
                 .map(lines -> Named.of(lines[0], List.of(lines).subList(1, lines.length)));
     }
 
+    static Stream<Named<List<String>>> listSessionScenarios() throws IOException {
+        return listScenarios().filter(scenario -> !scenario.getPayload().contains("refuse ENTRIES"));
+    }
+
     @ParameterizedTest
     @MethodSource("listScenarios")
     void callFollowsTheScenario(List<String> lines) {
-        client.sendCommands("MULTIPLEX TRANSACTIONS SPLITS");
+        client.sendCommands("MULTIPLEX TRANSACTIONS SPLITS" + (lines.contains("refuse ENTRIES") ? "" : " ENTRIES"));
         String command = "";
         String sequence = "";
         String push = "";
@@ -68,7 +77,7 @@ class CallScenariosTest {
     }
 
     @ParameterizedTest
-    @MethodSource("listScenarios")
+    @MethodSource("listSessionScenarios")
     void sessionFollowsTheScenario(List<String> lines) {
         SessionToken token = SessionToken.createEmpty(CLUSTER_ID);
         String sequence = "";
@@ -82,10 +91,13 @@ class CallScenariosTest {
                 case "receive" -> sequence = words[2];
                 case "node" -> {
                     answerRequest(line.replace("token-in-call", "fresh"), sequence);
+                    // An error with a token waits until its floor is announced.
+                    fixture.environment.advanceMillis(300);
                     String output = client.takeOutput();
-                    if (output.startsWith("-")) {
-                        assertThat(output).doesNotContain("token=");
-                    } else {
+                    if (output.contains(" token=")) {
+                        token = SessionToken.parseToken(
+                                output.split("token=", -1)[1].strip().getBytes(ISO_8859_1));
+                    } else if (!output.startsWith("-")) {
                         token = SessionToken.parseToken(output.split("\r\n", -1)[2].getBytes(ISO_8859_1));
                     }
                 }

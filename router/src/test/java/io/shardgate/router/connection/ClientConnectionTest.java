@@ -216,7 +216,7 @@ class ClientConnectionTest {
     void mergesTokensAndRefusesThoseOfAnotherCluster() {
         SessionToken first = EMPTY_TOKEN.raiseEntry(0, 4).raiseEntry(1, 9);
         assertThat(client.sendCommands("TOKENMERGE " + first + " " + EMPTY_TOKEN.raiseEntry(0, 6)))
-                .isEqualTo(encodeToken(EMPTY_TOKEN.raiseEntry(0, 6).raiseEntry(1, FoldedSequences.foldSequence(9))));
+                .isEqualTo(encodeToken(EMPTY_TOKEN.raiseEntry(0, 6).raiseEntry(1, FoldedSequences.foldExactly(9))));
         assertThat(client.sendCommands("SESSION " + SessionToken.createEmpty(1) + " GET b"))
                 .startsWith("-BADTOKEN");
     }

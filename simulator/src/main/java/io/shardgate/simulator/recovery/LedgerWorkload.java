@@ -3,7 +3,6 @@ package io.shardgate.simulator.recovery;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
@@ -73,13 +72,6 @@ final class LedgerWorkload {
             return !token.equals(SessionToken.NEW);
         }
 
-        /** The reply to a request that the router had to repeat adds a folded entry, and so does a merge. */
-        long getEntry() {
-            return token.equals(SessionToken.NEW)
-                    ? SessionToken.NO_SEQUENCE
-                    : SessionToken.parseToken(token.getBytes(UTF_8)).findMaxSequence(player::isInShard);
-        }
-
         @Override
         public String toString() {
             return "the write of field=" + field + " to shardId=" + player.getShardId() + " at sequence=" + version;
@@ -90,7 +82,6 @@ final class LedgerWorkload {
     private final SimulationContext context;
     private final SeededRandom random;
     private final Players players;
-    private final RecoveryOutcomes outcomes;
     private final List<Write> acknowledgedWrites = new ArrayList<>();
     private final Map<Long, List<Integer>> shardIdsByVersion = new HashMap<>();
     private final List<Runnable> openTransactions = new ArrayList<>();
@@ -99,9 +90,8 @@ final class LedgerWorkload {
     private int remainingWriteCount;
     private boolean isStopped;
 
-    LedgerWorkload(SimulatedCluster cluster, RecoveryOutcomes outcomes) {
+    LedgerWorkload(SimulatedCluster cluster) {
         this.cluster = cluster;
-        this.outcomes = outcomes;
         this.context = cluster.getContext();
         this.random = context.random();
         this.players = new Players(cluster, random.nextInt(1, 4));
@@ -211,10 +201,6 @@ final class LedgerWorkload {
                             "LostTokenIsRefused",
                             write);
                 } else {
-                    if (isFoldedBeforeRecovery(write.player, write.getEntry())
-                            && runUntilAnswered(write.createTokenRead()).hasErrorPrefix("BADTOKEN")) {
-                        write.token = SessionToken.NEW;
-                    }
                     checkInvariant(!write.wasTokenRefused, "KeptTokenIsAccepted", write);
                     if (keptCount++ < CHECKED_KEPT_WRITE_COUNT) {
                         checkInvariant(
@@ -289,17 +275,9 @@ final class LedgerWorkload {
         }
     }
 
-    /** A shard refuses an {@code entry} that was folded before its forced recovery, even if it has kept the write. */
-    private boolean isFoldedBeforeRecovery(Player player, long entry) {
-        return FoldedSequences.isFolded(entry)
-                && outcomes.hasRecoveryAfter(player::isInShard, FoldedSequences.unfoldSequence(entry));
-    }
-
     private void sendTokenRead(Write write) {
-        long entry = write.getEntry();
         sendCommand(write.createTokenRead(), reply -> {
-            write.wasTokenRefused |=
-                    reply.hasErrorPrefix("BADTOKEN") && !write.isLost && !isFoldedBeforeRecovery(write.player, entry);
+            write.wasTokenRefused |= reply.hasErrorPrefix("BADTOKEN") && !write.isLost;
             checkInvariant(reply.isError() || !getResult(reply).isNull(), "TokenRead", write);
         });
     }

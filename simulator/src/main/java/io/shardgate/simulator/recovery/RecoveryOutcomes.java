@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /** Follows the decisions of forced recoveries, and checks that only a store which differs from one is quarantined for it. */
 final class RecoveryOutcomes implements NetworkObserver, DiskObserver {
@@ -38,14 +37,6 @@ final class RecoveryOutcomes implements NetworkObserver, DiskObserver {
     /** Returns whether the last recovery of its group has taken effect on the running {@code host}. */
     boolean hasAppliedRecovery(StorageHost host) {
         return host.getStatus().commitIndex() > keptIndexesByGroupId.getOrDefault(host.getGroupId(), -1L);
-    }
-
-    /** Returns whether a shard that {@code isIncluded} accepts has had a forced recovery since it was at {@code sequence}. */
-    boolean hasRecoveryAfter(IntPredicate isIncluded, long sequence) {
-        return lostRangesByShardId.entrySet().stream()
-                .filter(entry -> isIncluded.test(entry.getKey()))
-                .flatMap(entry -> entry.getValue().stream())
-                .anyMatch(range -> sequence <= range.last());
     }
 
     @Override

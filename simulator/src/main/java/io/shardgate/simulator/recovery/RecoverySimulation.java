@@ -79,7 +79,7 @@ public final class RecoverySimulation {
         this.cluster = cluster;
         this.losesStores = random.nextBoolean(0.3);
         this.survivingData = new SurvivingData(context.scheduler());
-        this.workload = new LedgerWorkload(cluster, outcomes);
+        this.workload = new LedgerWorkload(cluster);
         cluster.getNetwork().addObserver(survivingData);
         cluster.getNetwork().addObserver(outcomes);
         cluster.addDiskObserver(outcomes);

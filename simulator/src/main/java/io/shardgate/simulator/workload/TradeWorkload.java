@@ -88,12 +88,12 @@ public final class TradeWorkload {
         }
     }
 
-    /** Names a primary that stores an intent or a decision. */
+    /** Names a primary that stores an intent or a decision. Each is longer than the marker row. */
     public static Optional<String> findUnresolvedTransaction(SimulatedCluster cluster) {
         return cluster.listStorageHosts().stream()
                 .filter(host -> host.equals(cluster.findPrimary(host.getGroupId())))
                 .filter(host -> requireNonNull(host.getDisk()).listRows(RowTables.TRANSACTIONS).stream()
-                        .anyMatch(row -> row.length > 0))
+                        .anyMatch(row -> row.length > Long.BYTES))
                 .findFirst()
                 .map(host -> host + " has an unresolved transaction");
     }

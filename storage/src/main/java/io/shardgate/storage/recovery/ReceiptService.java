@@ -64,9 +64,9 @@ public final class ReceiptService {
 
     /** A missing row proves no loss, because a part that finished before the format level of receipts has none either. */
     private static boolean isPossiblyLost(TransactionPart part, LostRanges lostRanges) {
-        return part.prepareSequence() == TransactionPart.HOME_SEQUENCE
+        return part.sequence() == TransactionPart.UNKNOWN_SEQUENCE
                 ? lostRanges.hasLossAfter(0)
-                : lostRanges.isWriteLost(part.prepareSequence());
+                : part.kind() == TransactionPart.Kind.PEER || lostRanges.isWriteLost(part.sequence());
     }
 
     private void discardReceipts(long timeMillis) {
@@ -95,7 +95,12 @@ public final class ReceiptService {
                 shard.getReplica(),
                 reader,
                 page -> coordinator.sendMessage(new ReceiptReply(
-                        queryId, shard.getShardId(), page.parts(), page.nextKey(), page.watermarkMillis())));
+                        queryId,
+                        shard.getShardId(),
+                        page.parts(),
+                        page.nextKey(),
+                        page.watermarkMillis(),
+                        page.lacksEarlyReceipts())));
     }
 
     /** {@code callback} does not run if the store is damaged. */
