@@ -42,7 +42,12 @@ export class SessionEntries {
         const inherited = sequences.get(ancestorId) ?? NO_SEQUENCE;
         if (!isFolded && inherited > sequence && foldSequence(inherited) !== inherited) sequence = inherited;
       }
-      this.entries.set(shardId, { sequence, isValid: !isFolded, isFolded, isOpenEnded: isFolded && !isExact(encodedSequence) });
+      this.entries.set(shardId, {
+        sequence,
+        isValid: !isFolded,
+        isFolded,
+        isOpenEnded: isFolded && !isExact(encodedSequence),
+      });
     }
   }
 

@@ -15,12 +15,12 @@ class SessionSplitTest {
 
     @Test
     void childContinuesItsParentAndIgnoresItsSibling() {
-        entries.raiseEntry(0, 7, entries.beginCall());
-        entries.raiseEntry(LOWER_ID, 50, entries.beginCall());
+        entries.raiseEntry(0, 7, NO_SEQUENCE, entries.beginCall());
+        entries.raiseEntry(LOWER_ID, 50, NO_SEQUENCE, entries.beginCall());
         assertThat(entries.isInherited(UPPER_ID)).isTrue();
 
         // A late reply of the parent.
-        entries.raiseEntry(UPPER_ID, 3, entries.beginCall());
+        entries.raiseEntry(UPPER_ID, 3, NO_SEQUENCE, entries.beginCall());
 
         assertThat(entries.getSequence(UPPER_ID)).isEqualTo(7);
     }
@@ -30,14 +30,14 @@ class SessionSplitTest {
         int invalidationCount = entries.beginCall();
         entries.invalidateEntry(0);
 
-        entries.raiseEntry(LOWER_ID, 3, invalidationCount);
+        entries.raiseEntry(LOWER_ID, 3, NO_SEQUENCE, invalidationCount);
 
         assertThat(entries.getSequence(LOWER_ID)).isEqualTo(NO_SEQUENCE);
     }
 
     @Test
     void tokenOmitsTheParentOfAnInvalidChild() {
-        entries.raiseEntry(0, 7, entries.beginCall());
+        entries.raiseEntry(0, 7, NO_SEQUENCE, entries.beginCall());
         entries.invalidateEntry(LOWER_ID);
 
         assertThat(entries.exportToken(1).getInheritedSequence(LOWER_ID)).isEqualTo(NO_SEQUENCE);

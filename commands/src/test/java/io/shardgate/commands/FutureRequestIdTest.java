@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.RequestIds;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +14,6 @@ class FutureRequestIdTest {
 
     /** A client whose attempt has an unknown outcome must keep its ID, so only a cancellation can resolve the write. */
     @Test
-    @ExpectedFailure("too far in the future")
     void idFromAClockThatIsAheadCanBeCancelled() {
         long idMillis = shard.timeMillis + CLOCK_OFFSET_MILLIS;
         byte[] requestId = RequestIds.generateUuidV7(idMillis, new SplittableRandom(-1));

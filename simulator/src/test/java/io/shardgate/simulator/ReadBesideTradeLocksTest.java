@@ -8,13 +8,11 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadBesideTradeLocksTest extends TradeFixture {
     @Test
-    @ExpectedFailure("a read with a token from before the lock")
     void tokenReadThroughTheRouterOfATradeDoesNotWaitForItsLaterLock() {
         runLine("SET " + buyerKey + " nothing");
         String token = runLine("SESSION NEW GET " + buyerKey).getElement(0).getText();
@@ -33,7 +31,6 @@ class ReadBesideTradeLocksTest extends TradeFixture {
     }
 
     @Test
-    @ExpectedFailure("a read of two keys that trades lock in turn")
     void readOfTwoKeysEndsAlthoughEachLockLastsOver300Milliseconds() {
         List<String> keys = List.of(buyerKey + ":gold", buyerKey + ":items");
         List<StorageHost> buyerGroup = scenario.cluster.getGroupHosts(1);

@@ -81,8 +81,6 @@ class TradeFaultTest extends TradeFixture {
         List<StorageHost> home = scenario.cluster.getGroupHosts(0);
         Fault loss = scenario.network.dropMessages(
                 Scenario.hasType(DataReply.class).and(envelope -> home.contains(envelope.sender())));
-        List<Envelope> votes = scenario.recordMessages(
-                Scenario.hasType(DataReply.class).and(envelope -> !home.contains(envelope.sender())));
         assertThat(runLine(formatTrade()).getText()).startsWith("TIMEOUT");
 
         loss.endFault();
@@ -91,7 +89,7 @@ class TradeFaultTest extends TradeFixture {
         Router router = scenario.router.getRouter();
         assertThat(router.getSequenceFloors()
                         .getFloor(router.getPools().computeClusterSlot(buyerKey.getBytes(US_ASCII))))
-                .isEqualTo(((DataReply) votes.getFirst().message()).sequence());
+                .isZero();
     }
 
     @Test

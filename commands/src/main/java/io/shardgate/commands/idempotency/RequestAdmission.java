@@ -76,9 +76,10 @@ public final class RequestAdmission {
         if (reordered != null) {
             return new Lookup(hashTag, Lookup.NO_VALUE, reordered, null, null);
         }
+        boolean isCancellation = command.type() == CommandType.CANCELREQUEST;
         Uuid uuid = Uuid.parseText(requestId);
         if (uuid != null && uuid.hasTime()) {
-            return admitExpiringId(rows, uuid, hashTag, time);
+            return admitExpiringId(rows, uuid, hashTag, time, isCancellation);
         }
         // Format 1 stored a prefix as part of the ID, and any bare UUID, so the lookup precedes both rules.
         Lookup lookup = findPermanentRecord(rows, hashTag, requestId);
@@ -90,7 +91,7 @@ public final class RequestAdmission {
         }
         return RequestIds.getPrefixLength(requestId) == 0
                 ? lookup
-                : admitPrefixedId(rows, removePrefix(requestId), hashTag, time);
+                : admitPrefixedId(rows, removePrefix(requestId), hashTag, time, isCancellation);
     }
 
     /**
@@ -193,7 +194,7 @@ public final class RequestAdmission {
         RetentionState.loadState(rows).discardBatches(rows, confirmedTimeMillis - retentionMillis);
     }
 
-    private Lookup admitExpiringId(RowBuffer rows, Uuid uuid, byte[] hashTag, TimeBounds time) {
+    private Lookup admitExpiringId(RowBuffer rows, Uuid uuid, byte[] hashTag, TimeBounds time, boolean isCancellation) {
         RetentionState retention = RetentionState.loadState(rows);
         long idMillis = uuid.getTimeMillis();
         // Without this, the watermark of a shard that has no records to free would never advance.
@@ -206,17 +207,17 @@ public final class RequestAdmission {
         }
         Lookup lookup = findExpiringRecord(rows, hashTag, uuid);
         if (lookup.storedRecord() == null) {
-            checkNotFarAhead(idMillis, retention, time);
-            addBatch(rows, retention, idMillis, time);
+            admitIdTime(rows, retention, idMillis, time, isCancellation);
         }
         return lookup;
     }
 
     /** {@code requestId} excludes the first prefix. */
-    private Lookup admitPrefixedId(RowBuffer rows, byte[] requestId, byte[] hashTag, TimeBounds time) {
+    private Lookup admitPrefixedId(
+            RowBuffer rows, byte[] requestId, byte[] hashTag, TimeBounds time, boolean isCancellation) {
         Arguments.checkRequestId(requestId);
         if (RequestIds.getPrefixLength(requestId) > 0) {
-            return admitIdWithFurtherPrefix(rows, requestId, hashTag, time);
+            return admitIdWithFurtherPrefix(rows, requestId, hashTag, time, isCancellation);
         }
         Uuid uuid = Uuid.parseText(requestId);
         if (uuid == null || !uuid.hasTime()) {
@@ -245,18 +246,18 @@ public final class RequestAdmission {
             }
             return expiring;
         }
-        checkNotFarAhead(uuid.getTimeMillis(), retention, time);
-        addBatch(rows, retention, uuid.getTimeMillis(), time);
+        admitIdTime(rows, retention, uuid.getTimeMillis(), time, isCancellation);
         return new Lookup(hashTag, permanent.recordKey(), null, expiring.recordKey(), null);
     }
 
     /** An earlier release removes only the first prefix, so its key is read, and is written too for a rollback. */
-    private Lookup admitIdWithFurtherPrefix(RowBuffer rows, byte[] requestId, byte[] hashTag, TimeBounds time) {
+    private Lookup admitIdWithFurtherPrefix(
+            RowBuffer rows, byte[] requestId, byte[] hashTag, TimeBounds time, boolean isCancellation) {
         Lookup prefixed = findPermanentRecord(rows, hashTag, requestId);
         if (prefixed.storedRecord() != null) {
             return prefixed;
         }
-        Lookup bare = admitPrefixedId(rows, removePrefix(requestId), hashTag, time);
+        Lookup bare = admitPrefixedId(rows, removePrefix(requestId), hashTag, time, isCancellation);
         return bare.storedRecord() != null
                 ? bare
                 : new Lookup(
@@ -271,14 +272,18 @@ public final class RequestAdmission {
         return Arrays.copyOfRange(requestId, RequestIds.getPrefixLength(requestId), requestId.length);
     }
 
-    private void checkNotFarAhead(long idMillis, RetentionState retention, TimeBounds time) {
+    /** An ID from the future can be cancelled. Its record gets no batch, which would delay purges, and is freed with a later one. */
+    private void admitIdTime(
+            RowBuffer rows, RetentionState retention, long idMillis, TimeBounds time, boolean isCancellation) {
         // A shard whose watermark is in the future must still accept some IDs.
         long latestMillis = Math.max(time.latestMillis(), retention.watermarkMillis());
         if (!time.isCertain()) {
             // The clocks may have started behind a time that the shard has already seen.
             latestMillis = Math.max(latestMillis, retention.knownCutoffMillis() + retentionMillis);
         }
-        if (idMillis > latestMillis + MAX_AHEAD_MILLIS) {
+        if (idMillis <= latestMillis + MAX_AHEAD_MILLIS) {
+            addBatch(rows, retention, idMillis, time);
+        } else if (!isCancellation) {
             throw createTimeRefusal(
                     RequestIds.FUTURE_ERROR_PREFIX + ": its time " + idMillis + " is after the limit "
                             + (latestMillis + MAX_AHEAD_MILLIS) + " (Unix milliseconds); not executed",

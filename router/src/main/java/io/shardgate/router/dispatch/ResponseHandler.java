@@ -5,6 +5,7 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.routing.Node;
@@ -14,6 +15,7 @@ import java.util.List;
 
 /** Decides whether a storage node's reply or refusal completes its request, or where the request goes next. */
 public final class ResponseHandler {
+    private static final int FOLLOWER_BITS = Role.SYNC_FOLLOWER.getBit() | Role.ASYNC_FOLLOWER.getBit();
 
     private final RoutingTable routes;
     private final RequestDispatcher dispatcher;
@@ -183,7 +185,9 @@ public final class ResponseHandler {
             placement.recordRefusal(node, reason, nowNanos);
             request.failedRoles |= node.role.getBit();
             if (reason == RefusalReason.NEEDS_GROUP_TIME) {
-                request.failedRoles |= Role.SYNC_FOLLOWER.getBit() | Role.ASYNC_FOLLOWER.getBit();
+                request.failedRoles |= FOLLOWER_BITS;
+            } else if (reason == RefusalReason.LOCKED && hasLeftReservation(request, node, nowNanos)) {
+                request.failedRoles = FOLLOWER_BITS;
             }
             dispatcher.routeRequest(request, nowNanos);
         } else if (request.hasNewEpoch(routes)) {
@@ -194,6 +198,14 @@ public final class ResponseHandler {
             }
             deferredRequests.holdRequest(request, nowNanos);
         }
+    }
+
+    /**
+     * Returns whether the read must return to the primary at once, because only there do later trades wait for it. A refusal without the
+     * full wait means that the lock has too many waiters.
+     */
+    private static boolean hasLeftReservation(RoutedRequest request, Node node, long nowNanos) {
+        return node.role == Role.PRIMARY && nowNanos - request.sendNanos >= AdmissionLimits.MAX_BURST_NANOS;
     }
 
     /** A read tries both followers. It leaves the primary's disk to the writes, unless a follower is unavailable. */

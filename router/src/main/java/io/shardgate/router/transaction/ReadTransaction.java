@@ -101,6 +101,7 @@ final class ReadTransaction {
                         receiver),
                 releases -> {
                     if (releases.stream().allMatch(result -> PartResults.hasInteger(result, CommitCommands.RESOLVED))) {
+                        attempts.context.recordVotes(attempts.request, plan, outcome.votes());
                         completeTransaction(outcome.votes(), releases.getFirst());
                     } else {
                         attempts.scheduleRetry(true, this::startAttempt);

@@ -15,6 +15,7 @@ import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.routing.RoutingTable;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -64,11 +65,23 @@ record TransactionContext(
                 isDecide ? 0 : transaction.clientHash(),
                 transaction.clientDeadlineNanos());
         submitter.accept(request, result -> {
-            if (transaction.isOrdered()) {
+            if (transaction.isOrdered() && command.type() != CommandType.TXNPREPARE) {
                 resultListener.accept(result, routes.getPools().computeClusterSlot(key));
             }
             callback.accept(result);
         });
+    }
+
+    /**
+     * Passes the {@code votes} of the last parts of {@code plan} to the result listener. That must wait for the outcome, because a floor
+     * makes the token reads of all connections wait for the vote's locks.
+     */
+    void recordVotes(ShardRequest transaction, TransactionPlan plan, List<CallResult> votes) {
+        int firstPartIndex = plan.parts().size() - votes.size();
+        for (int index = 0; transaction.isOrdered() && index < votes.size(); index++) {
+            resultListener.accept(
+                    votes.get(index), routes.getPools().computeClusterSlot(plan.getKey(firstPartIndex + index)));
+        }
     }
 
     /** Each part carries the session's entry for its slot, so that its shard can refuse it after a forced recovery. */

@@ -110,6 +110,9 @@ final class WriteTransaction {
     private void handleDecideResult(
             byte[] attemptId, CommitDecision decision, List<CallResult> votes, CallResult result) {
         byte[] reply = result.reply();
+        if (result.sequence() != NO_SEQUENCE && !CommitCommands.isRetryError(reply)) {
+            attempts.context.recordVotes(attempts.request, plan, votes);
+        }
         if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
             int readerMask = CommitCommands.computeReaderMask(plan.command(), plan.partIndexes());
             attempts.resolver.applyDecision(
