@@ -4,12 +4,7 @@ Independent model testers and fixers noted these from reading the code. None has
 
 | Area | Lead |
 |---|---|
-| Tokens | The libraries' `raiseEntry` keeps the maximum of parallel calls, which may hide a forced recovery as `TOKENMERGE` does. |
-| Tokens | The libraries of 0.3.0 erase a folded entry after a syntax error. |
-| Tokens | `SessionToken.foldOtherEntries` may evict a child and keep its parent. It needs a full token, a stale router, and a follower that restarted just before the split. |
-| Tokens | A client that keeps merging its tokens may keep a folded entry permanently, and such a token may hold fewer than 40 shards. |
-| Tokens | The recovery checker of `tools/promise_check` may report the refusal of a repeated write's folded token, and its `CALL` clients make no token reads without `TRANSACTIONS`. |
-| Trades | A read-only `TXN` whose locks are refused repeats its optimistic attempt without a limit. |
+| Tokens | The `CALL` clients of `tools/promise_check` lack `TRANSACTIONS`, so they make no token reads, and would miss a bug in those. |
 | Router | The callback of a spilled reply may run after its connection has moved to another event loop. Spills and half-closes were not tried with NIO. |
 | Router | Input that arrives after a `TIMEOUT` runs once that write is resolved, although P6 names only `NOSPACE` and `CLUSTERDOWN`. |
 | Backup | A copy with the same backup ID may add inconsistent points while its written groups do not answer. `import --follow` may print its cutover steps before it fails for a forced recovery. |

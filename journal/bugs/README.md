@@ -10,7 +10,14 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A merge, a retry or an error hid a lost write from its session](dropped-entry-hides-lost-write.md)
 - [A former primary returned an erased player's stored reply](former-primary-returned-erased-reply.md)
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
+- [A router gave an erased reply to a call that had joined its original](joined-call-returns-erased-reply.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
+- [An evicted entry hides a lost write (open)](evicted-entry-hides-lost-write.md)
+- [A request ID from the future could not be cancelled](future-request-id-cannot-be-cancelled.md)
+- [A forced recovery refused the folded entry of a kept write (partly open)](kept-write-refused-after-fold.md)
+- [A router's clock hid a forced recovery from a client without `SPLITS`](router-clock-hides-recovery.md)
+- [A slow `CALL` that reads a changing key never succeeds (open)](slow-call-of-changing-key.md)
+- [After a syntax error, a library of 0.3.0 erased a folded entry](syntax-error-erases-folded-entry.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
 - [A repeated `DEL` with reordered keys ran again after `ERASETAG`](reordered-delete-after-erasure.md)
 - [A repeated `DEL` with reordered keys ran again](reordered-delete-runs-twice.md)
@@ -50,7 +57,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Late writes that no stall check saw](late-write-after-short-stall.md)
 - [Many pipelines of large values get errors](many-pipelines-of-large-values.md)
 - [The memory of requests below 16 KiB](memory-of-small-requests.md)
-- [`TOKENMERGE` with a token from after a forced recovery hides a lost write (open)](merge-with-later-token-hides-lost-write.md)
+- [`TOKENMERGE` with a token from after a forced recovery hides a lost write](merge-with-later-token-hides-lost-write.md)
 - [Migrating connections ended a router](migration-copies-floors.md)
 - [Pipelined MGETs waited for one timeout after another](multi-slot-reads-in-outage.md)
 - [An oversized request got two replies](oversized-request-answered-twice.md)
@@ -108,8 +115,13 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
 - [The retry of an applied trade got `TOOLARGE`](retried-trade-gets-toolarge.md)
 - [After the retry of a trade, a session saw half of another](retried-trade-hides-a-later-trade.md)
-- [The token of a retried trade missed a participant's lost part (partly open)](retried-trade-omits-participant.md)
+- [The token of a retried trade missed a participant's lost part](retried-trade-omits-participant.md)
 - [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
+- [The receipt example paid a grant of 0.3.0 again after an erasure](earlier-grant-repeats-after-erasure.md)
+- [A pipelined read missed the resent trade ahead of it](pipelined-read-misses-resent-trade.md)
+- [A read-only transaction never took locks again after one refusal](read-transaction-never-locks-again.md)
+- [A token read waited for a later lock of a trade through its router](token-read-waits-for-undecided-trade.md)
+- [The list of half-done trades hid its gaps, and damaged binary keys](trade-check-report-misleads.md)
 - [The list of half-done trades includes lost parts that only read](trade-check-lists-read-only-part.md)
 - [The list of half-done trades omits a side that was lost with the home](trade-check-omits-third-side.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)

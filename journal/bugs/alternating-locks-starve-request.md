@@ -17,6 +17,7 @@ A reservation now begins with the first wait, and lasts as long as its lock. Tha
 
 **Cost.** While such a request waits, trades on other keys of its slot wait too, for one resolution or until the intent is overdue. Reserving only its keys would need a set of them for each waiter, and special cases for `ERASETAG` and `SCAN`.
 
-**Remaining.** A router sends a refused read to the followers first, where it reserves nothing. Beside locks that each last over 300 ms, such a read can still be overtaken repeatedly.
+A router then still sent a refused read to the followers first, where it reserves nothing, so locks of over 300 ms overtook it. A read that has waited that long on the primary now returns there at once,
+which puts such reads on the primary while a home is down.
 
-**Test.** `TradeStarvationTest`.
+**Test.** `TradeStarvationTest`, `ReadBesideTradeLocksTest`.

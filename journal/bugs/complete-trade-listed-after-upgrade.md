@@ -8,10 +8,11 @@
 
 **Fix.** A participant is listed only if its prepare sequence, which the decision has, is in a lost range. If the prepare has survived, so has the intent or its result.
 
-**Not fixed.** A participant does not know the sequence of the decision. So a home is still listed wrongly if its group deleted the decision at level 4 after the participant's group had reached level 5,
-which needs a group that adopts the level late. The resolution would have to carry that sequence. A lost range also starts before the first lost write if the recovery cannot prove the survivor's
-last writes, and a participant from before the upgrade in that part is still listed; that case has no test.
+A home was still listed wrongly if its group deleted the decision at level 4 after the participant's group had reached level 5. `TXNRESOLVE` now carries a sequence at which the home had the decision: that of the
+decide command, or of the query. A node of 0.3.0 refuses the further argument, and the router repeats the command without it, so no router needs to know the level.
 
-**Cost.** One field in the messages of level 5.
+**Not covered.** A part that finished at level 4 is still listed if the recovery could not prove the survivor's last writes, or if the trade has three sides and its home is lost. Neither has a test.
 
-**Test.** `TradeCheckAfterUpgradeTest`, whose `homeThatDeletedItsDecisionBeforeItsUpgradeIsNotListed` is expected to fail.
+**Cost.** One field in the messages of level 5, and a second round trip for each resolution on a node of 0.3.0.
+
+**Test.** `TradeCheckAfterUpgradeTest`.

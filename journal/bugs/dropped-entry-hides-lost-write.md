@@ -27,3 +27,4 @@ therefore exempts a token that was folded before a recovery. It first noted that
 after each command too. A model that had not written this change checked that unfolded tokens keep the strict rule.
 An independent model tester then found the exemption too wide: it covered groups without a recovery and any error, and cleared earlier refusals. It now covers only `BADTOKEN` for a folded entry
 whose shard has had a forced recovery since that sequence, according to the coordinator's appointments.
+[Exact entries](kept-write-refused-after-fold.md) have since removed it.

@@ -1,4 +1,4 @@
-# The token of a retried trade missed a participant's lost part (partly open)
+# The token of a retried trade missed a participant's lost part
 
 **Found by** an independent model tester of the session-token fixes. Release 0.3.0 has it too.
 
@@ -7,12 +7,15 @@
 **Cause.** The home stores the reply without the sequences of the original votes. The session had no entry for the participant if that was down during the retry, or if the reply came from `GETREPLY`.
 A retry after the recovery records the sequence of a new vote, which is above the lost range.
 
-**Fix.** A retry that has no usable votes adds a folded entry with sequence 0 for each participant. An entry with the router's time would depend on clocks.
+**First fix.** A retry without usable votes added a folded entry with sequence 0 for each participant. That remains for records from below format level 5. For every retry, it would refuse each retried trade's session
+on a shard that was ever recovered, and `GETREPLY` did not know the participants.
 
-**Cost.** Such a session gets one `BADTOKEN` from a participant that has ever had a forced recovery, even before the trade, unless it already has an entry there.
+**Fix.** From level 5 the record has the original votes, and `StoredReplies` reads them after a retry, `GETREPLY` or `CANCELREQUEST`. A vote has a slot and a hash of its pool instead of a key, which an erasure of that
+player would not reach. It also lowers an entry from after the recovery, which had been kept.
 
-**Open.** The retry after the recovery, and `GETREPLY`. Sequence 0 for every retry would refuse each retried trade's session on a shard that was ever recovered, and `GETREPLY` does not know the participants.
-Both need the original votes' keys and sequences in the stored reply, which changes the stored format and the node's reply. That has not been tried.
+An open-ended entry at the original vote would refuse the retry of a *kept* trade after a recovery, which is when most retries come. So in a cluster that has had one, the router asks each participant whether it accepts
+the vote and the session's entry. An exact entry would need no question, but would miss a recovery that keeps the intent and loses both the decision and the resolution.
 
-**Test.** `TradeRecoveryTest.tokenOfATradeRetriedWhileItsParticipantIsDownIsRefusedWhereItsPartWasLost`. Expected failures in that class: `tokenOfATradeRetriedAfterTheRecoveryIsRefusedWhereItsPartWasLost` and
-`tokenOfTheStoredReplyOfATradeIsRefusedWhereItsPartWasLost`.
+**Cost.** 14 bytes for each participant in a record. `GETREPLY` takes a second round trip on a shard with trades, and in a recovered cluster two more, with a search for a key of each slot.
+
+**Test.** `TradeRecoveryTest`.

@@ -6,6 +6,7 @@
 
 **Cause.** Neither a decision nor a receipt says whether another side writes.
 
-**Not fixed.** No fix was tried. The decision would need each side's role, and a participant the home's. Both are encoded by routers and stored, so that changes the commit protocol at format level 5.
+**Fix.** The decision has a bit for each side that only reads, which the home derives from the steps at format level 5. A part is listed only if it writes, and so does a surviving one.
+That also omits a trade whose home only read and whose writes were all lost.
 
-**Test.** `HalfDoneTradeTest.checkOmitsALostPartWithoutWrites` is expected to fail.
+**Test.** `HalfDoneTradeTest`.

@@ -6,6 +6,9 @@
 
 **Cause.** A participant's receipt names only the home and itself. Only the home's decision names every side.
 
-**Not fixed.** No fix was tried. `TXNPREPARE` or `TXNRESOLVE` would have to carry a key of every side, from format level 5 only, which changes the commit protocol of every trade.
+**Fix.** `TXNRESOLVE` carries the whole decision, and the participant's receipt keeps it. If the home is lost, each other participant without a receipt is listed. That includes an intact one whose
+intent the lost decision has aborted, which had been omitted too.
 
-**Test.** `HalfDoneTradeTest.checkNamesAThirdSideThatWasLostWithTheHome` is expected to fail.
+**Cost.** Each resolution and each participant's receipt has a key of every side.
+
+**Test.** `HalfDoneTradeTest`.

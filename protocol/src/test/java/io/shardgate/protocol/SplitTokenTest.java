@@ -49,6 +49,26 @@ class SplitTokenTest {
     }
 
     @Test
+    void noUpdateOfAFullTokenLetsAParentAnswerBelowItsChild() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int iteration = 0; iteration < 2_000; iteration++) {
+            SessionToken token = EMPTY.raiseEntry(0, 5).raiseEntry(CHILD_ID, 9);
+            for (int count = random.nextInt(150); count > 0; count--) {
+                token = token.raiseEntry(random.nextInt(10) == 0 && token.getSequence(0) == 5 ? 0 : count, 5);
+            }
+            int shardId = random.nextInt(3);
+
+            SessionToken updated = switch (random.nextInt(3)) {
+                case 0 -> token.foldOtherEntries(shardId);
+                case 1 -> token.addParticipant(shardId, 5);
+                default -> token.mergeWith(token.foldOtherEntries(shardId));
+            };
+
+            assertThat(updated.allowsTokenRead(0)).as("iteration=%d", iteration).isFalse();
+        }
+    }
+
+    @Test
     void fullTokenDropsTheParentTogetherWithAChild() {
         SessionToken token = EMPTY.raiseEntry(CHILD_ID, 9);
         for (int shardId = 1; token.getSequence(CHILD_ID) == 9; shardId++) {

@@ -1,13 +1,16 @@
 package io.shardgate.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -197,6 +200,19 @@ class TradeRecoveryTest extends RecoveryFixture {
         loseWrite(this::incrementCounter);
 
         assertThat(readValue(runTrade(keptToken, key))).isEqualTo("traded");
+    }
+
+    @Test
+    @ExpectedFailure("the read with the token of a lost write")
+    void tokenThatHasEvictedTheShardOfALostWriteIsRefused() {
+        SessionToken token =
+                SessionToken.parseToken(loseWrite(this::incrementCounter).getBytes(UTF_8));
+        // A router raises these entries in the same way, in a cluster with that many shards.
+        for (int shardId = 1; shardId < 200; shardId++) {
+            token = token.raiseEntry(shardId, 1);
+        }
+
+        assertWriteIsLostAndRefused(token.toString());
     }
 
     @Test

@@ -241,7 +241,7 @@ final class MultiplexedCalls {
 
     /**
      * Returns the entry of a call that is refused as invalid, because a client of 0.3.0 discards its own after such an error without a
-     * sequence. A folded entry cannot be returned to a client that expects to unfold it.
+     * sequence. A client never unfolds a folded entry that it gets back, so one that keeps its own gets none.
      */
     private long findUnchangedEntry(Arrival arrival) {
         if (arrival.arguments().length <= getCommandIndex()) {
@@ -250,7 +250,7 @@ final class MultiplexedCalls {
         try {
             long sequence = CallEntries.parseEntries(arrival.arguments()[2], supportsEntries, router.getClusterId())
                     .sequence();
-            return Math.max(NO_SEQUENCE, supportsTransactions ? FoldedSequences.discardIfFolded(sequence) : sequence);
+            return Math.max(NO_SEQUENCE, supportsEntries ? FoldedSequences.discardIfFolded(sequence) : sequence);
         } catch (CommandException _) {
             return NO_SEQUENCE;
         }

@@ -68,9 +68,11 @@ final class DuplicateCalls {
         return duplicates;
     }
 
-    /** Returns the result of {@code duplicate} after its original's {@code result}, or null if it has to be sent itself. */
-    static @Nullable CallResult deriveResult(RoutedRequest duplicate, CallResult result) {
-        if (result.isError() || result.reply().length > MAX_SHARED_REPLY_BYTES) {
+    /** Returns the result of {@code duplicate} after the {@code result} of its {@code original}, or null if it has to be sent itself. */
+    static @Nullable CallResult deriveResult(RoutedRequest duplicate, RoutedRequest original, CallResult result) {
+        // An erasure may have replaced the stored reply between an earlier send and the duplicate's arrival.
+        boolean mayMissErasure = duplicate.isWrite && duplicate.startNanos - original.firstSendNanos > 0;
+        if (mayMissErasure || result.isError() || result.reply().length > MAX_SHARED_REPLY_BYTES) {
             return null;
         }
         // The write may have run before the duplicate arrived, so its sequence must not start a session.

@@ -565,7 +565,7 @@ public final class RequestDispatcher {
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);
         for (int index = 0; index < duplicates.size(); index++) {
-            continueDuplicate(duplicates.get(index), result, nowNanos);
+            continueDuplicate(duplicates.get(index), request, result, nowNanos);
         }
     }
 
@@ -587,8 +587,9 @@ public final class RequestDispatcher {
         }
     }
 
-    private void continueDuplicate(RoutedRequest duplicate, CallResult originalResult, long nowNanos) {
-        CallResult result = DuplicateCalls.deriveResult(duplicate, originalResult);
+    private void continueDuplicate(
+            RoutedRequest duplicate, RoutedRequest original, CallResult originalResult, long nowNanos) {
+        CallResult result = DuplicateCalls.deriveResult(duplicate, original, originalResult);
         boolean hasCredit = result != null && duplicate.reservation.reserveReply(result.reply().length);
         duplicate.reservation.releaseCredit();
         if (result != null && hasCredit) {

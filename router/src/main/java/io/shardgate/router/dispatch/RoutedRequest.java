@@ -117,6 +117,7 @@ final class RoutedRequest {
     long firstCallId = Long.MAX_VALUE;
     long lastCallId;
     int sendCount;
+    long firstSendNanos;
     long sendNanos;
 
     int stalledSendCount;
@@ -268,7 +269,9 @@ final class RoutedRequest {
         transitionTo(State.IN_FLIGHT);
         node = receiver;
         sendNanos = nowNanos;
-        sendCount++;
+        if (sendCount++ == 0) {
+            firstSendNanos = nowNanos;
+        }
         receiver.addPendingCount(isWrite, isInSparseFlow, 1);
         receiver.bulkWriteBytes += getBulkWriteBytes();
     }

@@ -26,8 +26,8 @@ final class ReadTransaction {
     private final TransactionPlan plan;
     private final Consumer<CallResult> callback;
 
-    /** False once a group has refused the locks, for its space or its format level. */
-    private boolean canLock = true;
+    /** Rises when a group refuses the locks, for its space or its format level. */
+    private int firstLockingRetry = OPTIMISTIC_ATTEMPT_COUNT;
 
     ReadTransaction(Attempts attempts, Consumer<CallResult> callback) {
         this.attempts = attempts;
@@ -39,7 +39,7 @@ final class ReadTransaction {
     }
 
     void startAttempt() {
-        if (canLock && attempts.getRetryCount() >= OPTIMISTIC_ATTEMPT_COUNT) {
+        if (attempts.getRetryCount() >= firstLockingRetry) {
             attempts.prepareParts(0, this::handleVotes);
         } else {
             readParts(plan.parts()::get, this::validateReads);
@@ -83,7 +83,9 @@ final class ReadTransaction {
         if (failure == null) {
             releaseLocks(outcome);
         } else if (failure.sequence() != NO_SEQUENCE || failure.status() == CallResult.Status.NOSPACE) {
-            canLock = CommitCommands.isRetryError(failure.reply());
+            if (!CommitCommands.isRetryError(failure.reply())) {
+                firstLockingRetry = attempts.getRetryCount() + 1 + OPTIMISTIC_ATTEMPT_COUNT;
+            }
             attempts.scheduleRetry(failure.reply(), this::startAttempt);
         } else {
             callback.accept(failure);

@@ -26,9 +26,14 @@ class DuplicateCallsTest {
     }
 
     @Test
-    void duplicateGetsTheReplyOfItsOriginal() {
+    void duplicatesShareOnlyAReplyThatWasRequestedAfterTheirArrival() {
         sendCalls("5 0 r INCR b", "5 0 r INCR b");
-        assertOneRequestAnswersBothCalls();
+        client.sendCommands("CALL 3 5 0 r INCR b");
+        fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
+        assertThat(client.takeOutput()).isEqualTo("*3\r\n:1\r\n:9\r\n:4\r\n");
+
+        fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
+        assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:9\r\n:4\r\n*3\r\n:3\r\n:9\r\n:4\r\n");
     }
 
     /** Without the option TRANSACTIONS, every read is fresh. */
@@ -46,14 +51,14 @@ class DuplicateCallsTest {
 
     @Test
     void duplicateWithoutAnEntryGetsOnlyAFoldedOne() {
-        sendCalls("-1 0 r INCR b", "-1 0 r INCR b");
+        sendCallsBehindRefusedOriginal("-1 0 r INCR b");
         fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
 
         assertThat(client.takeOutput().replace("\r\n", " "))
                 .isEqualTo(
                         supportsTransactions
-                                ? "*3 :1 :9 :4 >2 $12 participants *3 $1 2 $1 0 $1 9 *3 :2 :-2 :4 "
-                                : "*3 :1 :9 :4 *3 :2 :" + FoldedSequences.foldSequence(9) + " :4 ");
+                                ? "*3 :2 :9 :4 >2 $12 participants *3 $1 3 $1 0 $1 9 *3 :3 :-2 :4 "
+                                : "*3 :2 :9 :4 *3 :3 :" + FoldedSequences.foldSequence(9) + " :4 ");
     }
 
     @ParameterizedTest
@@ -73,7 +78,7 @@ class DuplicateCallsTest {
     @Test
     void duplicateAlsoDropsTheEntriesOfOtherShards() {
         client.sendCommands("MULTIPLEX TRANSACTIONS");
-        sendCalls("5 0 r INCR b", "5 0 r INCR b");
+        sendCallsBehindRefusedOriginal("5 0 r INCR b");
         var request = fixture.takeOnlyRequest();
 
         fixture.deliverMessage(
@@ -86,18 +91,23 @@ class DuplicateCallsTest {
                         new RoutingHints(1, 0, 9, false, 0, -1),
                         7));
 
-        assertThat(client.takeOutput()).isEqualTo("*3\r\n:1\r\n:-12\r\n+OK\r\n*3\r\n:2\r\n:-12\r\n+OK\r\n");
+        assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:-12\r\n+OK\r\n*3\r\n:3\r\n:-12\r\n+OK\r\n");
     }
 
     @Test
     void oneDuplicateIsSentOnceItsOriginalIsRefused() {
-        sendCalls("5 0 r INCR b", "5 0 r INCR b");
-        client.sendCommands("CALL 3 5 0 r INCR b");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.EXPIRED);
-        assertThat(client.takeOutput()).startsWith("*3\r\n:1\r\n:-1\r\n-TRYAGAIN");
+        sendCallsBehindRefusedOriginal("5 0 r INCR b");
 
         fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
         assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:9\r\n:4\r\n*3\r\n:3\r\n:9\r\n:4\r\n");
+    }
+
+    /** Leaves the calls 2 and 3 unanswered. */
+    private void sendCallsBehindRefusedOriginal(String call) {
+        sendCalls(call, call);
+        client.sendCommands("CALL 3 " + call);
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.EXPIRED);
+        assertThat(client.takeOutput()).startsWith("*3\r\n:1\r\n:-1\r\n-TRYAGAIN");
     }
 
     private void assertOneRequestAnswersBothCalls() {

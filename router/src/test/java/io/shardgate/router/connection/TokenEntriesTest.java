@@ -89,6 +89,15 @@ class TokenEntriesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void syntaxErrorReturnsAFoldedEntryOnlyToAClientThatWouldDiscardIt(boolean supportsEntries) {
+        client.sendCommands("MULTIPLEX TRANSACTIONS" + (supportsEntries ? " ENTRIES" : ""));
+
+        assertThat(client.sendCommands("CALL 1 " + foldSequence(5) + " 0  GET b c"))
+                .startsWith("*3\r\n:1\r\n:" + (supportsEntries ? -1 : foldSequence(5)) + "\r\n-ERR ");
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "MULTIPLEX TRANSACTIONS, >2 $12 participants *3 $1 1 $1 0 $1 5 *3 :1 :-2 -TOOLARGE",
         "MULTIPLEX, *3 :1 :5 -TOOLARGE"

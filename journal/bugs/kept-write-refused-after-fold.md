@@ -1,0 +1,21 @@
+# A forced recovery refused the folded entry of a kept write (partly open)
+
+**Found by** an independent model tester of recovery. Release 0.3.0 has it after trades.
+
+**Symptom.** A session wrote on one group and traded on another. The first group was recovered without a loss, and the session got `BADTOKEN`. So did one that had retried a write or merged tokens.
+
+**Cause.** Every folded entry stood for all later sequences. Only a trade's participant needs that, because its resolution follows the reply.
+
+**Fix.** A second, *exact* kind of folded entry. The router sends it as a fresh read with an ordinary sequence, so nodes are unchanged. In a token it is an open-ended entry whose shard ID has a redundant
+varint byte: earlier routers and libraries read the stricter kind, and no format level is needed. A new top byte would be refused by their routers, and would stay in their libraries for good.
+`CALL` has it with `ENTRIES`. A participant that has accepted the session's entry now replaces it, so a trade after a recovery does not revive an entry from before it.
+
+The simulator's `KeptTokenIsAccepted` has lost its exemption.
+
+**Cost.** One byte for each such entry. An error on one returns a token. A session that has only *read* one half of another session's trade is no longer refused where the other half was lost; that had held only if it
+had an entry there.
+
+**Open.** A participant's entry stays open-ended until the session's next use of that shard, and so does one that [spans a failover](merge-with-later-token-hides-lost-write.md). An exact entry at the vote would accept a session
+whose intent survived while its decision was lost. Telling those apart needs the intents that were open at the recovery in each lost range.
+
+**Test.** `LosslessRecoveryTokenTest`, whose `tokenThatHasNotUsedTheParticipantOfItsTradeAgainStaysValid` is expected to fail, and `clients/testdata/call-scenarios.txt`.
