@@ -2,10 +2,10 @@
 
 **Found by** an independent model tester, from reading.
 
-**Symptom.** A `TXN` read a key that kept changing, and another on a full group. It got no reply even after that group had space again.
+**Symptom.** A `TXN` read a key that kept changing, and a group refused its locks once, as one does that has used up its reserve. In a test of the router, it then never got a reply.
 
 **Cause.** After one refusal of its locks it made only optimistic attempts, each of which met a change.
 
 **Fix.** It returns to locks after each three conflicts.
 
-**Test.** `TradeFaultTest.readOfAChangingKeyEndsOnceItsLocksHaveSpace`.
+**Test.** `TransactionRefusalTest.readOfAChangingKeyEndsOnceItsLocksAreAccepted`.

@@ -29,8 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TradeFaultTest extends TradeFixture {
     private static final int VOLUME_BYTES = 2_000_000;
 
-    private int writeCount;
-
     @ParameterizedTest
     @EnumSource(names = {"TXNDECIDE", "TXNRESOLVE", "TXNFORGET"})
     void keyOfAKilledRouterIsUsableWithinASecond(CommandType lostCommand) {
@@ -227,28 +225,6 @@ class TradeFaultTest extends TradeFixture {
         assertThat(runLine("SESSION NEW REQID sale " + formatTrade()).getElement(1))
                 .hasToString(COMMITTED);
         scenario.cluster.waitUntilResolved(() -> TradeWorkload.findUnresolvedTransaction(scenario.cluster));
-    }
-
-    @Test
-    void readOfAChangingKeyEndsOnceItsLocksHaveSpace() {
-        fillVolumes(1);
-        scenario.network.delayLinks((sender, _) -> sender.equals(scenario.router), 20 * Durations.MILLISECOND);
-        repeatSellerWrite();
-        List<Reply> replies = scenario.startPipeline("TXN 3 HGET " + sellerKey + " sword 2 GET " + buyerKey);
-        scenario.runForMillis(1_000);
-        assertThat(replies).isEmpty();
-
-        scenario.cluster.getGroupHosts(1).forEach(host -> host.setForeignBytes(0));
-        scenario.runForMillis(3_000);
-
-        assertThat(replies).singleElement().hasToString("[1, [1, null]]");
-    }
-
-    private void repeatSellerWrite() {
-        RouterConnection.sendSingleCommand(
-                scenario.cluster.getRouters().getLast(),
-                List.of("HSET", sellerKey, "name", "name" + writeCount++),
-                _ -> scenario.context.scheduler().scheduleAction(5 * Durations.MILLISECOND, this::repeatSellerWrite));
     }
 
     @Test
