@@ -1,9 +1,11 @@
 package io.shardgate.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -126,7 +128,6 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read with the token of a lost write")
     void tokenOfATradeRetriedAfterTheRecoveryIsRefusedWhereItsPartWasLost() {
         loseParticipantPart();
 
@@ -134,7 +135,6 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read with the token of a lost write")
     void tokenOfTheStoredReplyOfATradeIsRefusedWhereItsPartWasLost() {
         String token = loseWrite(() -> {
             runTrade("NEW", key);
@@ -148,7 +148,6 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read with the token of a lost write")
     void mergeWithATokenFromAfterTheRecoveryKeepsTheRefusalOfALostWrite() {
         String lostToken = loseWrite(this::incrementCounter);
         String laterToken = readCounter("NEW").getElement(0).getText();
@@ -157,6 +156,63 @@ class TradeRecoveryTest extends RecoveryFixture {
         Reply merged = scenario.runCommand("TOKENMERGE", lostToken, laterToken);
 
         assertWriteIsLostAndRefused(merged.getText());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GETREPLY", "CANCELREQUEST"})
+    void lookupOfATradeLowersAnEntryFromAfterTheLossOfItsPart(String commandName) {
+        loseParticipantPart();
+        String laterToken = readCounter("NEW").getElement(0).getText();
+
+        Reply lookup = scenario.runCommand("SESSION", laterToken, commandName, otherKey, "trade");
+
+        assertWriteIsLostAndRefused(lookup.getElement(0).getText());
+    }
+
+    @Test
+    void lookupOfAKeptTradeDoesNotHideALaterLostWrite() {
+        runTrade("NEW", key);
+        String lostToken = loseWrite(() -> scenario.runCommand("SESSION", "NEW", "REQID", "lost", "DEL", key)
+                .getElement(0)
+                .getText());
+
+        Reply lookup = scenario.runCommand("SESSION", lostToken, "GETREPLY", otherKey, "trade");
+
+        assertThat(readCounter(lookup.getElement(0).getText()).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    void tokensOfAKeptTradeFromAfterTheRecoveryAreAccepted() {
+        runTrade("NEW", key);
+        loseWrite(() -> scenario.runCommand("SESSION", "NEW", "REQID", "lost", "DEL", key)
+                .getElement(0)
+                .getText());
+
+        Reply lookup = scenario.runCommand("SESSION", "NEW", "GETREPLY", otherKey, "trade");
+
+        assertThat(readValue(lookup.getElement(0).getText())).isEqualTo("traded");
+        assertThat(readValue(runTrade("NEW", key))).isEqualTo("traded");
+    }
+
+    @Test
+    void tradeAfterAForcedRecoveryReplacesAKeptEntryOfItsParticipant() {
+        String keptToken = incrementCounter();
+        loseWrite(this::incrementCounter);
+
+        assertThat(readValue(runTrade(keptToken, key))).isEqualTo("traded");
+    }
+
+    @Test
+    @ExpectedFailure("the read with the token of a lost write")
+    void tokenThatHasEvictedTheShardOfALostWriteIsRefused() {
+        SessionToken token =
+                SessionToken.parseToken(loseWrite(this::incrementCounter).getBytes(UTF_8));
+        // A router raises these entries in the same way, in a cluster with that many shards.
+        for (int shardId = 1; shardId < 200; shardId++) {
+            token = token.raiseEntry(shardId, 1);
+        }
+
+        assertWriteIsLostAndRefused(token.toString());
     }
 
     @Test
