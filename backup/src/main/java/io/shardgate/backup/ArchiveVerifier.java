@@ -79,8 +79,8 @@ public final class ArchiveVerifier {
         if (problems.size() >= MAX_PROBLEM_COUNT) {
             problems.add("the check has stopped after " + problems.size() + " problems");
         }
-        lastSuspectPoints.forEach((shardId, name) -> problems.add("a scrub has found differing stores of shardId="
-                + shardId + ", so the points up to " + name.formatName() + " may have wrong rows of it"));
+        lastSuspectPoints.forEach((shardId, name) -> problems.add(SuspectPoints.describeDifference(shardId, name)));
+        problems.addAll(SuspectPoints.listConflictReasons(archive, 0, Long.MAX_VALUE));
         return new Result(
                 names.stream()
                         .filter(name -> name.kind() != PointName.Kind.INCOMPLETE)
@@ -98,6 +98,11 @@ public final class ArchiveVerifier {
                     .orElse(null);
             if (point != null) {
                 point.shards().forEach(chain -> addChain(chain, name, false));
+                if (previous != null) {
+                    PointName previousName = names.get(index - 1);
+                    point.listDifferencesSince(previous)
+                            .forEach(difference -> lastSuspectPoints.put(difference.shardId(), previousName));
+                }
                 point.shards().stream()
                         .filter(ShardChain::hasSuspectCheckpoint)
                         .forEach(chain -> lastSuspectPoints.put(chain.shardId(), name));

@@ -3,6 +3,7 @@ package io.shardgate.backup;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.ShardCut;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.BackupMessage.UploadedRange;
 import io.shardgate.protocol.ShardIds;
 import java.util.ArrayList;
@@ -105,6 +106,17 @@ public final class ShardChains {
         }
         differenceIndexes.put(cut.shardId(), cut.differenceIndex());
         chains.computeIfPresent(cut.shardId(), (_, advanced) -> advanced.applyDifference(cut.differenceIndex()));
+    }
+
+    /** Marks the checkpoints that precede {@code difference} as suspect, also if its shard has since moved or was split. */
+    public void applyDifference(StoreDifference difference) {
+        chains.replaceAll((shardId, chain) -> ShardIds.haveCommonSlots(shardId, difference.shardId())
+                ? chain.applyDifference(difference.logIndex())
+                : chain);
+        pendingCheckpoints
+                .entrySet()
+                .removeIf(pending -> ShardIds.haveCommonSlots(pending.getKey(), difference.shardId())
+                        && pending.getValue().checkpoint().differenceIndex() != difference.logIndex());
     }
 
     private @Nullable ShardChain extendChain(ShardChain chain, ShardChain cut) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An archive that is unmounted, full or damaged. A symbolic link models the mount. */
 class ArchiveIntegrityTest {
-    private static final BackupSettings SETTINGS = new BackupSettings(1, 1, 1, "", 1_000, 1_000, 0);
+    private static final BackupSettings SETTINGS = new BackupSettings(1, 1, 1, "", 1_000, 1_000, 0, 0);
 
     @TempDir
     private Path directory;
@@ -270,6 +270,7 @@ class ArchiveIntegrityTest {
                         List.of(chains),
                         List.of(),
                         0,
-                        RestorePoint.RetentionRule.fromSettings(SETTINGS)));
+                        RestorePoint.RetentionRule.fromSettings(SETTINGS),
+                        List.of()));
     }
 }

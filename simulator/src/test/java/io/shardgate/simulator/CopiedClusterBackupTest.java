@@ -8,7 +8,7 @@ import io.shardgate.core.admin.BackupStatus;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +88,6 @@ class CopiedClusterBackupTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedFailure("the archive after the copy has changed an option")
     void copyThatChangesAnOptionIsRefusedAfterTheOriginalHasRestartedItsBackup() {
         startServers();
         restartBackup();
@@ -99,9 +98,7 @@ class CopiedClusterBackupTest extends BackupFixture {
                 new AdminCommand.StartBackup(SimulatedArchive.URL, 2_000, 3_600_000, 1_000_000),
                 AdminResult.Done.class);
         runForSeconds(5);
-        assertThat(cluster.getArchive().getObjects().keySet())
-                .as("the archive after the copy has changed an option")
-                .containsExactlyElementsOf(names);
+        assertOnlyConflictIsAdded(names);
     }
 
     /** Leaves every host stopped with the files of {@link #copy}, and returns the names of the archive's objects. */
@@ -114,17 +111,24 @@ class CopiedClusterBackupTest extends BackupFixture {
         return List.copyOf(cluster.getArchive().getObjects().keySet());
     }
 
-    /** Checks that the archive keeps exactly {@code names} until the copy restarts its backup. */
+    /** Checks that the archive gets no data beyond {@code names} until the copy restarts its backup. */
     private void assertCopyIsRefused(List<String> names) {
         cluster.getHosts().forEach(Host::startProcess);
         runForSeconds(15);
         assertThat(runCommand("SET", KEY, "copy")).isEqualTo("OK");
         runForSeconds(15);
-        assertThat(cluster.getArchive().getObjects().keySet()).containsExactlyElementsOf(names);
+        assertOnlyConflictIsAdded(names);
         assertThat(cluster.fetchStatus().problems())
                 .anyMatch(problem -> problem.contains("writes that this cluster has never had"));
 
         restartBackup();
+    }
+
+    private void assertOnlyConflictIsAdded(List<String> names) {
+        List<String> currentNames =
+                new ArrayList<>(cluster.getArchive().getObjects().keySet());
+        assertThat(currentNames.removeIf(name -> name.contains("/conflicts/"))).isTrue();
+        assertThat(currentNames).containsExactlyElementsOf(names);
     }
 
     private void restartBackup() {

@@ -3,57 +3,89 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ArchiveVerifier;
+import io.shardgate.backup.SuspectPoints;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.topology.RestoreSource;
+import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.simulator.archive.SimulatedArchive;
-import io.shardgate.simulator.cluster.ClusterSettings;
-import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The first restore point has the checkpoint of a wrong store, which a scrub then outvotes. */
 class OutvotedPointRestoreTest {
-    private final Scenario original = DamageScenario.createScenario(1, 1, new ScrubSettings(2_000, 1_000));
+    private static final AdminCommand START =
+            new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, 3_600_000, 1_000_000);
+
+    private final Scenario scenario = DamageScenario.createScenario(2, 2, new ScrubSettings(2_000, 1_000));
+    private final StorageHost follower = scenario.getAsyncFollower(0);
+    private final ClusterArchive archive = new ClusterArchive(
+            scenario.cluster.getArchive(), scenario.cluster.fetchStatus().clusterId());
+    private PointName firstPoint;
+
+    @BeforeEach
+    void archiveAlteredStore() throws IOException {
+        new DamageScenario(scenario).submitDeposits(5);
+        follower.alterStore(DamageScenario.findStoreId(follower, 0), 0);
+        scenario.cluster.runCommand(START, AdminResult.Done.class);
+        scenario.runUntil(() -> scenario.cluster.getArchive().getObjects().keySet().stream()
+                .anyMatch(name -> name.endsWith(".consistent")));
+        firstPoint = archive.listPoints().getLast();
+        assertThat(listReasons(firstPoint)).isEmpty();
+        assertThat(follower.getImage().listQuarantines()).isEmpty();
+    }
 
     @Test
-    @ExpectedFailure("the restore of a point that the verifier names")
-    void pointWithTheCheckpointOfAnOutvotedStoreIsRefused() throws IOException {
-        StorageHost follower = original.getAsyncFollower(0);
-        new DamageScenario(original).submitDeposits(5);
-        follower.alterStore(DamageScenario.findStoreId(follower, 0), 0);
-        original.cluster.runCommand(
-                new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, 3_600_000, 1_000_000),
-                AdminResult.Done.class);
-        original.runUntil(() -> !follower.getImage().listQuarantines().isEmpty());
-        original.runForMillis(15_000);
-        ClusterArchive archive = new ClusterArchive(
-                original.cluster.getArchive(), original.cluster.fetchStatus().clusterId());
+    void pointWithTheCheckpointOfAnOutvotedStoreIsSuspect() throws IOException {
+        waitForQuarantine();
+
+        assertOnlyEarlierPointsAreSuspect();
+    }
+
+    @Test
+    void differenceWhileTheBackupIsStoppedMakesItsPointsSuspect() throws IOException {
+        scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        waitForQuarantine();
+        scenario.cluster.runCommand(START, AdminResult.Done.class);
+
+        assertOnlyEarlierPointsAreSuspect();
+    }
+
+    @Test
+    void differenceOfAShardThatMovesBeforeTheNextPointIsKept() throws IOException {
+        Fault loss = scenario.network.dropMessages(Scenario.hasType(CutRequest.class));
+        waitForQuarantine();
+        scenario.runForMillis(5_000);
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(5_000);
+        loss.endFault();
+
+        assertOnlyEarlierPointsAreSuspect();
+    }
+
+    private void waitForQuarantine() {
+        scenario.runUntil(() -> !follower.getImage().listQuarantines().isEmpty());
+    }
+
+    private void assertOnlyEarlierPointsAreSuspect() throws IOException {
+        scenario.runForMillis(15_000);
         assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems())
                 .anyMatch(problem -> problem.contains("wrong rows"));
-        PointName firstPoint = archive.listPoints().stream()
-                .filter(PointName::isConsistent)
-                .findFirst()
-                .orElseThrow();
-        // The checkers of a Scenario would report the wrong rows before the command ends.
-        SimulatedCluster target =
-                new SimulatedCluster(new SimulationContext(2, null), ClusterSettings.createDefault(1, 2, 1));
-        target.createCluster();
-        target.waitUntilHealthy();
-        target.getArchive().getObjects().putAll(original.cluster.getArchive().getObjects());
-        AdminCommand restore = new AdminCommand.RestoreArchive(
-                new RestoreSource(SimulatedArchive.URL, archive.clusterId(), firstPoint.formatName()),
-                List.of(),
-                List.of(0));
+        assertThat(listReasons(firstPoint)).singleElement().asString().contains("shardId=0", "wrong rows");
+        assertThat(listReasons(archive.listPoints().getLast())).isEmpty();
+        RestorePointChecker checker = new RestorePointChecker(scenario.cluster, scenario.checkers.shards());
+        scenario.submitDeposit();
+        scenario.runUntil(() -> checker.getConsistentPointCount() > 1);
+    }
 
-        AdminResult result = target.runCommand(restore, AdminResult.class);
-
-        assertThat(result).as("the restore of a point that the verifier names").isInstanceOf(AdminResult.Failed.class);
+    private List<String> listReasons(PointName name) throws IOException {
+        return SuspectPoints.listReasons(archive, name, archive.readPoint(name).shards());
     }
 }

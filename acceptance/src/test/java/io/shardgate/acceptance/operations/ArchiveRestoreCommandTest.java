@@ -10,6 +10,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.S3Server;
+import io.shardgate.backup.backend.ObjectStores;
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.ConflictName;
+import io.shardgate.backup.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,7 +87,10 @@ class ArchiveRestoreCommandTest {
             try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 2)) {
                 cluster.runCommand("backup", "restore", "--from", url, "--time", "2001-01-01T00:00:00Z")
                         .assertFailure("restore points from");
+                recordConflict(url);
                 cluster.runCommand("backup", "restore", "--from", url, "--time", time)
+                        .assertFailure("two copies", "--allow-suspect-point");
+                cluster.runCommand("backup", "restore", "--from", url, "--time", time, "--allow-suspect-point")
                         .assertSuccess();
                 try (Jedis jedis = cluster.connectJedis(0)) {
                     LongSummaryStatistics counters = IntStream.range(0, COUNTER_COUNT)
@@ -101,6 +108,12 @@ class ArchiveRestoreCommandTest {
                 }
             }
         }
+    }
+
+    private static void recordConflict(String url) throws IOException {
+        ObjectStore store = new ObjectStores().openStore(url);
+        new ClusterArchive(store, ClusterArchive.listClusterIds(store).getFirst())
+                .writeConflict(new ConflictName(1, ConflictName.UNRESOLVED));
     }
 
     private static void assertRefusesWrongKey(ClusterFixture cluster, S3Server server, String url) throws IOException {

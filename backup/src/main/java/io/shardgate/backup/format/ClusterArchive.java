@@ -27,6 +27,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final String MARKER_DIRECTORY = "clusters";
     private static final String POINT_DIRECTORY = "points";
     private static final String EXPIRATION_DIRECTORY = "expirations";
+    private static final String CONFLICT_DIRECTORY = "conflicts";
     private static final String ABOVE_ALL_NAMES = "~";
 
     /** Writes the cluster's marker, after which other processes can open the archive. An existing archive needs no space for it. */
@@ -130,6 +131,21 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
 
     public void deletePointsBefore(long number) throws IOException {
         deleteObjectsBefore(POINT_DIRECTORY, number);
+        deleteObjectsBefore(CONFLICT_DIRECTORY, number);
+    }
+
+    public List<ConflictName> listConflicts() throws IOException {
+        return listNames(CONFLICT_DIRECTORY, 0).stream()
+                .flatMap(name -> ConflictName.parseName(name).stream())
+                .toList();
+    }
+
+    public void writeConflict(ConflictName name) throws IOException {
+        writeObject(CONFLICT_DIRECTORY + "/" + name.formatName(), new byte[0]);
+    }
+
+    public void deleteConflict(ConflictName name) throws IOException {
+        store.deleteObject(formatName(CONFLICT_DIRECTORY + "/" + name.formatName()));
     }
 
     /** Returns the lowest point number that has not expired. */

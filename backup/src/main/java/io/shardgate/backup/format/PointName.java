@@ -15,6 +15,9 @@ import java.util.regex.Pattern;
  * @param timeMillis the time of the cut
  */
 public record PointName(long number, long timeMillis, Kind kind) {
+    /** How long after a point's time the coordinator accepts a group's cut. */
+    public static final long CUT_TIMEOUT_MILLIS = 1_000;
+
     private static final Pattern PATTERN =
             Pattern.compile("(\\d{19})-(\\d{1,18})\\.(consistent|inconsistent|incomplete)");
 
@@ -72,6 +75,18 @@ public record PointName(long number, long timeMillis, Kind kind) {
         return name.isConsistent()
                 ? Optional.of(name)
                 : names.subList(0, names.indexOf(name)).reversed().stream().findFirst();
+    }
+
+    /** Returns an upper bound of the time of each write in the point at {@code index} of {@code names}. */
+    public static long computeCutEndMillis(List<PointName> names, int index) {
+        PointName name = names.get(index);
+        if (name.isConsistent()) {
+            return name.timeMillis;
+        }
+        // The next round has not begun before this one's cut ended. Only a paused coordinator exceeds the timeout.
+        return index + 1 < names.size()
+                ? Math.max(name.timeMillis, names.get(index + 1).timeMillis)
+                : name.timeMillis + CUT_TIMEOUT_MILLIS;
     }
 
     public Instant getTime() {

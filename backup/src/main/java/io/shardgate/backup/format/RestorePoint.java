@@ -1,6 +1,7 @@
 package io.shardgate.backup.format;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.core.topology.PoolCatalog;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param regressionNumber the number of the last point in which a shard's {@code firstSequence} decreased, or 0
  * @param retention the newest that any coordinator has used for this archive; absent in a point of release 0.3.0
+ * @param differences all that the archive's coordinators have learned of. One that an earlier point lacks makes that point suspect
  * @param groups lets another coordinator continue the backup; a restore does not use it
  */
 public record RestorePoint(
@@ -29,7 +31,8 @@ public record RestorePoint(
         @Tag(4) List<ShardChain> shards,
         @Tag(5) List<ArchivedLog> groups,
         @Tag(6) long regressionNumber,
-        @Tag(20) @Nullable RetentionRule retention) {
+        @Tag(20) @Nullable RetentionRule retention,
+        @Tag(640) List<StoreDifference> differences) {
 
     public RestorePoint(
             long backupId,
@@ -38,7 +41,7 @@ public record RestorePoint(
             List<ShardChain> shards,
             List<ArchivedLog> groups,
             long regressionNumber) {
-        this(backupId, formatLevel, pools, shards, groups, regressionNumber, null);
+        this(backupId, formatLevel, pools, shards, groups, regressionNumber, null, List.of());
     }
 
     /** The settings of one version that decide which points expire. */
@@ -159,6 +162,12 @@ public record RestorePoint(
         } catch (UnknownPoolException e) {
             return Optional.empty();
         }
+    }
+
+    public List<StoreDifference> listDifferencesSince(RestorePoint earlierPoint) {
+        return differences.stream()
+                .filter(difference -> !earlierPoint.differences.contains(difference))
+                .toList();
     }
 
     public List<Integer> listShardIds() {

@@ -1,5 +1,7 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.backup.SuspectPoints;
+import io.shardgate.backup.UploaderClockCheck;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
@@ -37,6 +39,9 @@ final class RestoreArchiveCommand implements Callable<Integer> {
             description = "Also use writes that were archived while a group was down. A trade may then be half done.")
     private boolean allowsInconsistent;
 
+    @Mixin
+    private SuspectPointOption suspectOption;
+
     @picocli.CommandLine.ArgGroup(exclusive = false)
     private @Nullable TagRestore tagRestore;
 
@@ -51,14 +56,21 @@ final class RestoreArchiveCommand implements Callable<Integer> {
         } else if (time == null) {
             throw new CliException("--tag needs --time");
         } else {
-            tagRestore.restoreTag(archive, time, admin);
+            tagRestore.restoreTag(archive, time, suspectOption, admin);
         }
         return 0;
     }
 
     private void restoreCluster(ClusterArchive archive) throws IOException {
-        PointName name = selectPoint(archive.listPoints());
+        List<PointName> names = archive.listPoints();
+        PointName name = selectPoint(names);
         RestorePoint point = archive.readPoint(name);
+        suspectOption.checkReasons(SuspectPoints.listReasons(archive, name, point.shards()));
+        UploaderClockCheck clockCheck =
+                new UploaderClockCheck(names, name, point, time == null ? name.getTime() : time);
+        for (RestorePoint.ShardChain chain : point.shards()) {
+            clockCheck.checkChainEnd(archive, chain);
+        }
         try (AdminSession session = admin.openSession()) {
             ContinuousBackupCommands.requireBackupLevel(session);
             RestoreSource source = new RestoreSource(archiveOptions.getUrl(), archive.clusterId(), name.formatName());

@@ -48,7 +48,8 @@ final class TagRestore extends RouterSelection {
     private boolean allowsIncompleteHistory;
 
     /** The guards of the write refer to the live keys that were read, so the history must reach that read to name each trade that it undoes. */
-    void restoreTag(ClusterArchive archive, Instant time, AdminOptions admin) throws IOException, InterruptedException {
+    void restoreTag(ClusterArchive archive, Instant time, SuspectPointOption suspectOption, AdminOptions admin)
+            throws IOException, InterruptedException {
         HashTag tag = HashTag.parseTag(tagText);
         ClientSettings settings = createSettings(admin);
         try (TagRestoreReport report = new TagRestoreReport();
@@ -65,6 +66,7 @@ final class TagRestore extends RouterSelection {
             TagHistory history = new TagHistory(archive, tag, time, report::addLaterWrite);
             history.readNewPoints();
             List<KeyChange> values = history.readKeys();
+            suspectOption.checkReasons(history.listSuspectReasons());
             history.findLaterGap().ifPresent(gap -> reportMissingHistory(report, gap));
 
             LiveTag live = new LiveTag(client, settings, tag);

@@ -131,14 +131,16 @@ public final class BackupManager {
         long defaultIntervalMillis = new BackupContext(context, state, settings).hasSeveralRegions()
                 ? MULTI_REGION_INTERVAL_MILLIS
                 : DEFAULT_INTERVAL_MILLIS;
+        long version = computeNextVersion();
         saveSettings(new BackupSettings(
                 state.getClusterId(),
-                computeNextVersion(),
+                version,
                 settings.isRunning() ? settings.backupId() : context.createRandomId(),
                 url,
                 command.intervalMillis() == 0 ? defaultIntervalMillis : command.intervalMillis(),
                 command.retentionMillis(),
-                command.checkpointBytesPerSecond()));
+                command.checkpointBytesPerSecond(),
+                settings.isRunning() ? settings.getStartVersion() : version));
         return new AdminResult.Done("The backup to " + url + " has started");
     }
 
@@ -199,7 +201,8 @@ public final class BackupManager {
 
     public List<String> listProblems() {
         if (!isLate()) {
-            return List.of();
+            String conflict = activity == null ? "" : activity.catalog.getConflictProblem();
+            return conflict.isEmpty() ? List.of() : List.of("the backup has suspect points: " + conflict);
         } else if (!originalUrl.isEmpty()) {
             return List.of(describeMissingBackup());
         }

@@ -53,7 +53,7 @@ final class BackupRun {
         void startUploads() {
             String obstacle = cut.groups().isEmpty() ? describeCutProblem() : catalog.findForeignWrites(cut);
             if (!obstacle.isEmpty()) {
-                endRound(obstacle);
+                catalog.recordConflict(cut, () -> endRound(obstacle));
                 return;
             }
             boolean isFirstRound = uploadedIndexes.isEmpty();
@@ -96,6 +96,7 @@ final class BackupRun {
             }
             chains.setShards(cut.shardIds());
             cut.listShards().forEach(shard -> chains.advanceChain(shard, cut.isComplete() && failure.isEmpty()));
+            cut.listNewDifferences(catalog.listKnownDifferences()).forEach(chains::applyDifference);
             uploadedIndexes.keySet().removeIf(context.state::isRemoved);
             List<ShardChain> shards = chains.listChains();
             Map<Integer, Long> indexes = new TreeMap<>(uploadedIndexes);

@@ -4,9 +4,11 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.protocol.ShardIds;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,6 +43,22 @@ record ClusterCut(
                         shard,
                         (first, second) -> second.sequence() > first.sequence() ? second : first));
         return shards.values();
+    }
+
+    List<StoreDifference> listNewDifferences(List<StoreDifference> knownDifferences) {
+        return groups.values().stream()
+                .flatMap(group -> group.differences().stream())
+                .filter(difference -> !knownDifferences.contains(difference))
+                .toList();
+    }
+
+    /** Returns {@code knownDifferences} with those of this cut, which replace the earlier one of their shard and group. */
+    List<StoreDifference> mergeDifferences(List<StoreDifference> knownDifferences) {
+        Map<List<Integer>, StoreDifference> differences = new LinkedHashMap<>();
+        Stream.concat(knownDifferences.stream(), listNewDifferences(knownDifferences).stream())
+                .forEach(
+                        difference -> differences.put(List.of(difference.shardId(), difference.groupId()), difference));
+        return List.copyOf(differences.values());
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.backup;
 
+import io.shardgate.backup.format.PointName;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
@@ -19,8 +20,6 @@ import java.util.stream.Stream;
 
 /** One {@link CutRequest} to every group. It counts only the replies in the terms that were allocated at its start. */
 final class CutPass {
-    private static final long TIMEOUT_MILLIS = 1_000;
-
     final NavigableMap<Integer, GroupCut> cuts = new TreeMap<>();
     final long startMillis;
     private final long wallClockMillis;
@@ -64,7 +63,7 @@ final class CutPass {
             groups.forEach(group -> group.listNodes(node -> !node.getId().equals(group.getPrimaryId()))
                     .forEach(node -> node.sendMessage(request)));
         }
-        context.scheduleTask(TIMEOUT_MILLIS, pass::endPass);
+        context.scheduleTask(PointName.CUT_TIMEOUT_MILLIS, pass::endPass);
     }
 
     /** Returns whether a primary has refused to hold its commits, or would have. */

@@ -1,7 +1,11 @@
 package io.shardgate.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.backup.Retention;
+import io.shardgate.backup.WriterConflicts;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
@@ -9,6 +13,7 @@ import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +30,7 @@ final class PointCatalog {
     private static final Logger LOGGER = LoggerFactory.getLogger(PointCatalog.class);
     private static final long RETRY_DELAY_MILLIS = 1_000;
     private static final long MAX_EXPIRY_INTERVAL_MILLIS = 600_000;
+    private static final long CONFLICT_POLL_INTERVAL_MILLIS = 30_000;
 
     private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint) {}
 
@@ -44,6 +50,9 @@ final class PointCatalog {
     private long progressMillis;
 
     private String problem = "";
+
+    /** What another cluster with this ID had recorded by the last poll, or an empty string. */
+    private String conflictProblem = "";
 
     /** {@code changeListener} runs instead of a write if the archive is no longer the one that was loaded. */
     PointCatalog(BackupContext context, long ageMillis, Runnable changeListener) {
@@ -65,6 +74,7 @@ final class PointCatalog {
                     }
                     problem = "";
                     expirePoints();
+                    context.scheduleTask(CONFLICT_POLL_INTERVAL_MILLIS, this::pollConflicts);
                     callback.run();
                 },
                 reason -> {
@@ -80,10 +90,10 @@ final class PointCatalog {
     /** Returns why this cluster must not continue the last point, or an empty string. */
     String findForeignWrites(ClusterCut cut) {
         Optional<RestorePoint> newerPoint = findPointOfNewerBackup();
-        if (newerPoint.isPresent() && !cut.isComplete()) {
-            // A new point would not keep the chains of newerPoint, so the absent shards would never be compared.
+        if (lastPoint != null && findContinuedPoint().isEmpty() && !cut.isComplete()) {
+            // A new point would not keep the chains of lastPoint, so the absent shards would never be compared.
             return "point=" + context.lastPointName
-                    + " is of a newer backup, and some group or shard has no serving primary";
+                    + " is of another run of the backup, and some group or shard has no serving primary";
         }
         return findContinuedPoint()
                         .or(() -> newerPoint)
@@ -95,11 +105,37 @@ final class PointCatalog {
                         + " original, stop any copy, and run 'backup stop' and 'backup start'";
     }
 
-    /** Returns the last point if it has another backupId and a settings version above this cluster's. */
+    /**
+     * Records in the archive which points have writes that {@code cut} lacks. Any cut but a consistent one may be that of a
+     * deposed primary. The next round repeats a failed call.
+     */
+    void recordConflict(ClusterCut cut, Runnable callback) {
+        if (!cut.isConsistent()) {
+            callback.run();
+            return;
+        }
+        PointName foreignName = requireNonNull(lastName);
+        context.callArchive(
+                archive -> {
+                    WriterConflicts.recordConflict(archive, foreignName, cut::lacksWritesOf);
+                    return true;
+                },
+                _ -> callback.run(),
+                reason -> {
+                    LOGGER.warn("cannot record the points of another copy of the cluster: {}", reason);
+                    callback.run();
+                });
+    }
+
+    List<StoreDifference> listKnownDifferences() {
+        return lastPoint == null ? List.of() : lastPoint.differences();
+    }
+
+    /** Returns the last point if it has another backupId, and a settings version from after this backup's start. */
     private Optional<RestorePoint> findPointOfNewerBackup() {
         return Optional.ofNullable(lastPoint)
                 .filter(point -> point.backupId() != context.settings.backupId()
-                        && getRetentionRule().settingsVersion() > context.settings.version());
+                        && getRetentionRule().settingsVersion() > context.settings.getStartVersion());
     }
 
     void writePoint(
@@ -121,13 +157,20 @@ final class PointCatalog {
                         .map(log -> new ArchivedLog(log.getKey(), log.getValue()))
                         .toList(),
                 lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber(),
-                getRetentionRule());
+                getRetentionRule(),
+                cut.mergeDifferences(listKnownDifferences()));
+        boolean isStarting = lastPoint != null
+                && findContinuedPoint().isEmpty()
+                && findPointOfNewerBackup().isEmpty();
         Set<PointName> ownNames = Set.copyOf(recentNames);
         recentNames.add(name);
         context.callArchive(
                 archive -> {
                     boolean isContinuous = canContinue(archive, previous, ownNames);
                     if (isContinuous) {
+                        if (isStarting) {
+                            WriterConflicts.resolveConflicts(archive, requireNonNull(previous), cut::lacksWritesOf);
+                        }
                         archive.writePoint(name, point);
                     }
                     return isContinuous;
@@ -139,6 +182,7 @@ final class PointCatalog {
                         return;
                     }
                     lastPoint = point;
+                    conflictProblem = isStarting ? "" : conflictProblem;
                     recordName(name);
                     if (name.isConsistent()) {
                         hasOwnRestorePoint = true;
@@ -159,7 +203,11 @@ final class PointCatalog {
     }
 
     String getProblem() {
-        return problem;
+        return problem.isEmpty() ? conflictProblem : problem;
+    }
+
+    String getConflictProblem() {
+        return conflictProblem;
     }
 
     BackupStatus createStatus(int missingCheckpointCount, String reportedProblem) {
@@ -231,5 +279,20 @@ final class PointCatalog {
     private void scheduleExpiry(String newProblem, long maxDelayMillis) {
         problem = newProblem;
         context.scheduleTask(Math.min(maxDelayMillis, context.settings.retentionMillis() / 2), this::expirePoints);
+    }
+
+    private void pollConflicts() {
+        Runnable scheduler = () -> context.scheduleTask(CONFLICT_POLL_INTERVAL_MILLIS, this::pollConflicts);
+        context.callArchive(
+                ClusterArchive::listConflicts,
+                conflicts -> {
+                    conflictProblem = conflicts.stream()
+                            .filter(ConflictName::isUnresolved)
+                            .findFirst()
+                            .map(ConflictName::describeProblem)
+                            .orElse("");
+                    scheduler.run();
+                },
+                _ -> scheduler.run());
     }
 }

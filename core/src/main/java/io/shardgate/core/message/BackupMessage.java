@@ -44,11 +44,22 @@ public sealed interface BackupMessage extends Message {
             @Tag(21) long maxTimeMillis)
             implements BackupMessage {}
 
-    /** The committed state of each shard of which a group has a store, including those that it imports. */
+    /**
+     * The committed state of each shard of which a group has a store, including those that it imports.
+     *
+     * @param differences also those of the shards that have since moved away or were split
+     */
     record GroupCut(
             @Tag(1) long term,
             @Tag(2) long commitIndex,
-            @Tag(3) List<ShardCut> shards) {}
+            @Tag(3) List<ShardCut> shards,
+            @Tag(640) List<StoreDifference> differences) {}
+
+    /** The last scrub that found differing stores of a shard in one group. */
+    record StoreDifference(
+            @Tag(1) int shardId,
+            @Tag(2) int groupId,
+            @Tag(3) long logIndex) {}
 
     /** {@code differenceIndex} is the log index of the last scrub that found differing stores of the shard in this group, or 0. */
     record ShardCut(

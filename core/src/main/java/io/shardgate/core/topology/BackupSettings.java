@@ -10,6 +10,7 @@ import io.shardgate.core.codec.Tag;
  * @param backupId random; it changes when a stopped backup starts again
  * @param url empty while the backup is stopped, which keeps the other options for its next start
  * @param checkpointBytesPerSecond the rate at which each group reads rows for checkpoints
+ * @param startVersion the first version with this {@code backupId}, or 0 if release 0.3.0 has stored these settings
  */
 public record BackupSettings(
         @Tag(1) long clusterId,
@@ -18,12 +19,17 @@ public record BackupSettings(
         @Tag(4) String url,
         @Tag(5) long intervalMillis,
         @Tag(6) long retentionMillis,
-        @Tag(7) long checkpointBytesPerSecond) {
-    public static final BackupSettings NONE = new BackupSettings(0, 0, 0, "", 0, 0, 0);
+        @Tag(7) long checkpointBytesPerSecond,
+        @Tag(640) long startVersion) {
+    public static final BackupSettings NONE = new BackupSettings(0, 0, 0, "", 0, 0, 0, 0);
 
     public BackupSettings createStopped(long newClusterId, long newVersion) {
         return new BackupSettings(
-                newClusterId, newVersion, 0, "", intervalMillis, retentionMillis, checkpointBytesPerSecond);
+                newClusterId, newVersion, 0, "", intervalMillis, retentionMillis, checkpointBytesPerSecond, 0);
+    }
+
+    public long getStartVersion() {
+        return startVersion == 0 ? version : startVersion;
     }
 
     public boolean isRunning() {

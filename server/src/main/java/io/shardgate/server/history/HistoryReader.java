@@ -49,7 +49,7 @@ public final class HistoryReader {
     /** The time of the last consistent point that was read, or 0. Any other kind of point may lag behind its time in a shard. */
     private long consistentMillis;
 
-    /** The latest time of any point so far, which differs from that of the last one if a coordinator's clock was wrong. */
+    /** The latest end of any cut so far, which differs from that of the last one if a coordinator's clock was wrong. */
     private long latestMillis;
 
     /**
@@ -152,8 +152,9 @@ public final class HistoryReader {
             RestorePoint _ = archive.readPoint(lastName);
             return;
         }
-        for (PointName name : names.subList(lastIndex + 1, names.size())) {
-            readPoint(name);
+        for (int index = lastIndex + 1; index < names.size(); index++) {
+            latestMillis = Math.max(latestMillis, PointName.computeCutEndMillis(names, index));
+            readPoint(names.get(index));
         }
     }
 
@@ -170,7 +171,6 @@ public final class HistoryReader {
     private void readPoint(PointName name) throws IOException {
         RestorePoint point = archive.readPoint(name);
         pools = point.createPoolTable(archive.clusterId());
-        latestMillis = Math.max(latestMillis, name.timeMillis());
         SequencedMap<Integer, WriteFeed.ChainCursor> cursors = new LinkedHashMap<>();
         for (ShardChain chain : tag == null
                 ? point.shards()

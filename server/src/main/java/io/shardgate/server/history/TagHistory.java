@@ -1,8 +1,11 @@
 package io.shardgate.server.history;
 
+import io.shardgate.backup.SuspectPoints;
+import io.shardgate.backup.UploaderClockCheck;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.TagContent;
 import io.shardgate.commands.keyspace.KeyChange;
@@ -16,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +30,12 @@ public final class TagHistory implements HistoryReader.Listener {
     /** The rows, the values and those of the running cluster must fit into the heap of the command together. */
     public static final long MAX_TAG_BYTES = 64 << 20;
 
+    private final ClusterArchive archive;
     private final HashTag tag;
     private final Instant time;
+    private final PointName baseName;
+    private final ShardChain baseChain;
+    private final UploaderClockCheck clockCheck;
     private final ArchivedRows rows;
     private final HistoryReader reader;
     private final Consumer<DecodedWrite> laterWriteListener;
@@ -37,17 +45,21 @@ public final class TagHistory implements HistoryReader.Listener {
     /** {@code laterWriteListener} receives the writes after {@code time} that {@link #readNewPoints} finds. */
     public TagHistory(ClusterArchive archive, HashTag tag, Instant time, Consumer<DecodedWrite> laterWriteListener)
             throws IOException {
+        this.archive = archive;
         this.tag = tag;
         this.time = time;
         this.laterWriteListener = laterWriteListener;
         List<PointName> names = archive.listPoints();
-        PointName baseName = PointName.findLastAt(names, time)
+        baseName = PointName.findLastAt(names, time)
                 .flatMap(name -> PointName.findLastCutBy(names, name))
                 .orElseThrow(() -> new IOException(formatAbsence(time)));
-        ShardChain baseChain = archive.readPoint(baseName)
+        RestorePoint basePoint = archive.readPoint(baseName);
+        baseChain = basePoint
                 .findChainOfKey(archive.clusterId(), tag.createKey())
                 .filter(chain -> chain.checkpoint() != null)
                 .orElseThrow(() -> new IOException(formatAbsence(time)));
+        clockCheck = new UploaderClockCheck(names, baseName, basePoint, time);
+        clockCheck.checkChainEnd(archive, baseChain);
         rows = new ArchivedRows(
                 archive, baseChain, RowTables.getTagPrefix(RowKeys.createHeadKey(tag.createKey())), MAX_TAG_BYTES);
         if (rows.findFirstRow(
@@ -70,9 +82,26 @@ public final class TagHistory implements HistoryReader.Listener {
         return reader.getSequence(shardId) >= sequence;
     }
 
-    /** Describes the first range of writes after the time that the archive lacks. */
-    public Optional<String> findLaterGap() {
-        return Optional.ofNullable(laterGap);
+    /** Describes the first range of writes after the time that the archive lacks, or may have from another copy of the cluster. */
+    public Optional<String> findLaterGap() throws IOException {
+        return laterGap != null
+                ? Optional.of(laterGap)
+                : SuspectPoints.listConflictReasons(archive, baseName.number() + 1, Long.MAX_VALUE).stream()
+                        .findFirst();
+    }
+
+    /** Returns why the result of {@link #readKeys} may be wrong. See {@link SuspectPoints}. */
+    public List<String> listSuspectReasons() throws IOException {
+        long lastNumber = archive.listPoints(baseName.number()).stream()
+                .filter(name -> name.isConsistent() && !name.getTime().isBefore(time))
+                .mapToLong(PointName::number)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        return Stream.concat(
+                        SuspectPoints.listReasons(archive, baseName, List.of(baseChain)).stream(),
+                        SuspectPoints.listConflictReasons(archive, baseName.number(), lastNumber).stream())
+                .distinct()
+                .toList();
     }
 
     /** Returns the whole value of each key that existed at the time. */
@@ -97,6 +126,9 @@ public final class TagHistory implements HistoryReader.Listener {
             FeedPosition position, ArchivedWrite entry, WriteTime entryTime, @Nullable DecodedWrite write)
             throws IOException {
         if (!isPastTime() && entryTime.latestMillis() <= time.toEpochMilli()) {
+            if (!entryTime.isExact() && rows.isChangedBy(entry)) {
+                clockCheck.checkEarlierWrite(entry);
+            }
             rows.applyWrite(entry);
             return;
         } else if (!isPastTime() && rows.isChangedBy(entry)) {
@@ -109,6 +141,9 @@ public final class TagHistory implements HistoryReader.Listener {
             hasLaterWrite = true;
         }
         if (write != null && !write.changes().isEmpty()) {
+            if (!entryTime.isExact()) {
+                clockCheck.checkLaterWrite(entry);
+            }
             laterWriteListener.accept(write);
         }
     }

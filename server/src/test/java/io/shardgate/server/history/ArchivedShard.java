@@ -10,10 +10,12 @@ import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
+import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.SegmentName;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
@@ -23,6 +25,7 @@ import io.shardgate.storage.log.ShardWrite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,16 +35,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The only shard of a cluster, which archives each of its writes as a segment. */
 final class ArchivedShard implements RecordReader {
-    /** No reader may depend on the uploader's clock. */
+    /** No reader of this release's points may depend on the uploader's clock. */
     private static final long UPLOADER_TIME_MILLIS = 777;
 
     final ClusterArchive archive;
     private final CommandEngine engine = new CommandEngine(60_000);
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    final List<StoreDifference> differences = new ArrayList<>();
     private long sequence;
     private long firstSequence;
     private long pointNumber;
     boolean isArchiving = true;
+
+    /** Absent in the points of release 0.3.0. */
+    @Nullable
+    RetentionRule retention = new RetentionRule(1, 10_000, 3_600_000);
 
     ArchivedShard(Path directory) throws IOException {
         archive = ClusterArchive.createArchive(
@@ -111,7 +119,16 @@ final class ArchivedShard implements RecordReader {
         PointName name = new PointName(number, timeMillis, kind);
         ShardChain chain = new ShardChain(0, firstSequence, sequence, List.of(), new ArchivedCheckpoint(1, 0, 0), 0);
         archive.writePoint(
-                name, new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(chain), List.of(), 0));
+                name,
+                new RestorePoint(
+                        1,
+                        FormatLevels.MAX_SUPPORTED,
+                        List.of(),
+                        List.of(chain),
+                        List.of(),
+                        0,
+                        retention,
+                        differences));
         return name;
     }
 

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardgate.backup.format.ConflictName;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.protocol.Slots;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -75,7 +76,6 @@ class TagHistoryTest {
     }
 
     @Test
-    @ExpectedFailure("a write that may follow the time")
     void writeWithoutATimeInAnInconsistentPointIsUndecidedJustAfterThatPoint() throws IOException {
         shard.runWrite(NO_TIME, "SET {ann} sword");
         shard.writeInconsistentPoint(20_000);
@@ -84,6 +84,39 @@ class TagHistoryTest {
         assertThat(catchThrowable(() -> readValues(20_010)))
                 .as("a write that may follow the time")
                 .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void keysFromBeforeAScrubsDifferenceAreSuspect() throws IOException {
+        shard.writePoint(20_000);
+        assertThat(readHistory(15_000).listSuspectReasons()).isEmpty();
+        shard.differences.add(new StoreDifference(0, 0, 9));
+        shard.writeCheckpoint();
+        shard.writePoint(30_000);
+
+        assertThat(readHistory(15_000).listSuspectReasons())
+                .singleElement()
+                .asString()
+                .contains("wrong rows");
+        assertThat(readHistory(30_000).listSuspectReasons()).isEmpty();
+    }
+
+    @Test
+    void pointOfAnotherCopyMakesTheKeysSuspectOrTheLaterHistoryIncomplete() throws IOException {
+        shard.writePoint(20_000);
+        long foreignNumber = shard.writePoint(30_000).number();
+        shard.writePoint(40_000);
+        shard.archive.writeConflict(new ConflictName(foreignNumber, foreignNumber));
+
+        assertThat(readHistory(15_000).listSuspectReasons()).isEmpty();
+        assertThat(readHistory(15_000).findLaterGap()).get().asString().contains("another copy");
+        assertThat(readHistory(25_000).listSuspectReasons())
+                .singleElement()
+                .asString()
+                .contains("another copy");
+        assertThat(readHistory(35_000).listSuspectReasons()).hasSize(1);
+        assertThat(readHistory(40_000).listSuspectReasons()).isEmpty();
+        assertThat(readHistory(40_000).findLaterGap()).isEmpty();
     }
 
     @Test

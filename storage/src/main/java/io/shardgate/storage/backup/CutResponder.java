@@ -5,6 +5,7 @@ import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.TaskScope;
 import io.shardgate.storage.replication.Primary;
@@ -19,6 +20,7 @@ import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +124,14 @@ final class CutResponder {
                         shard.getScrubResult().lastDifferenceIndex()));
             }
         }
-        return new GroupCut(data.member().getTerm(), data.state().getCommitIndex(), shards);
+        List<StoreDifference> differences = Stream.concat(
+                        data.state().listShards().stream(), data.state().listDifferingFormerShards().stream())
+                .filter(shard -> shard.getScrubResult().lastDifferenceIndex() != 0)
+                .map(shard -> new StoreDifference(
+                        shard.getShardId(),
+                        data.member().getGroupId(),
+                        shard.getScrubResult().lastDifferenceIndex()))
+                .toList();
+        return new GroupCut(data.member().getTerm(), data.state().getCommitIndex(), shards, differences);
     }
 }

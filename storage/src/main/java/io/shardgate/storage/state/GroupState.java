@@ -64,6 +64,8 @@ public final class GroupState {
     private final IntObjectHashMap<ShardState> shardsById = new IntObjectHashMap<>();
     private final List<ShardState> knownShards = new ArrayList<>();
 
+    private List<ShardState> differingFormerShards = List.of();
+
     /** Those of {@link #knownShards} that are not absent. A change replaces the list. */
     private List<ShardState> shards = List.of();
 
@@ -144,6 +146,11 @@ public final class GroupState {
     /** Returns the shards that the group holds or is receiving. */
     public List<ShardState> listShards() {
         return shards;
+    }
+
+    /** Returns the former shards of which a scrub had found differing stores. */
+    public List<ShardState> listDifferingFormerShards() {
+        return differingFormerShards;
     }
 
     /** Also returns the former shards, whose number grows with the group's history. Periodic work must not use it. */
@@ -469,7 +476,8 @@ public final class GroupState {
         }
         if (!shard.phase.hasStore()) {
             changeCount++;
-            shard.scrubResult = ScrubResult.NONE;
+            shard.scrubResult =
+                    shard.phase == ShardPhase.ABSENT ? shard.scrubResult.retainLastDifference() : ScrubResult.NONE;
         }
         if (!hadStore && hasIncompleteClone(shard)) {
             shard.replica = replicas.createMissingReplica(shard.getStoreId());
@@ -528,6 +536,9 @@ public final class GroupState {
     private void updateShardList() {
         shards = knownShards.stream()
                 .filter(shard -> shard.phase != ShardPhase.ABSENT)
+                .toList();
+        differingFormerShards = knownShards.stream()
+                .filter(shard -> shard.phase == ShardPhase.ABSENT && shard.scrubResult.lastDifferenceIndex() != 0)
                 .toList();
     }
 }

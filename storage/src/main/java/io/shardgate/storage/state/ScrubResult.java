@@ -59,6 +59,11 @@ public record ScrubResult(
         return new ScrubResult(timeMillis, true, newDifferenceIndex, changeIndex, decision, lastIndex);
     }
 
+    /** Returns what the backup needs after the shard has left the group. */
+    ScrubResult retainLastDifference() {
+        return new ScrubResult(0, false, 0, 0, null, lastDifferenceIndex);
+    }
+
     ScrubResult applyDecision(Decision newDecision, long index) {
         return isDisputed
                 ? new ScrubResult(timeMillis, true, differenceIndex, index, newDecision, lastDifferenceIndex)

@@ -1,0 +1,54 @@
+package io.shardgate.backup;
+
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.ConflictName;
+import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
+import io.shardgate.protocol.ShardIds;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Finds out why the intact objects of a point may yet have other data than its cluster had. Every restore must ask. */
+public final class SuspectPoints {
+    private SuspectPoints() {}
+
+    /** Returns the reasons for {@code chains} of the point {@code name}, or an empty list. */
+    public static List<String> listReasons(ClusterArchive archive, PointName name, List<ShardChain> chains)
+            throws IOException {
+        List<String> reasons = new ArrayList<>(listConflictReasons(archive, name.number(), name.number()));
+        Set<Integer> shardIds = new TreeSet<>();
+        chains.stream().filter(ShardChain::hasSuspectCheckpoint).forEach(chain -> shardIds.add(chain.shardId()));
+        RestorePoint point = archive.readPoint(name);
+        List<PointName> laterNames = archive.listPoints(name.number());
+        try {
+            archive.readPoint(laterNames.isEmpty() ? name : laterNames.getLast()).listDifferencesSince(point).stream()
+                    .map(StoreDifference::shardId)
+                    .filter(id -> chains.stream().anyMatch(chain -> ShardIds.haveCommonSlots(chain.shardId(), id)))
+                    .forEach(shardIds::add);
+        } catch (DamagedArchiveException e) {
+            reasons.add("the newest point cannot tell whether a scrub has found differing stores: " + e.getMessage());
+        }
+        shardIds.forEach(shardId -> reasons.add(describeDifference(shardId, name)));
+        return reasons;
+    }
+
+    /** Returns why some point from {@code firstNumber} to {@code lastNumber} may be of another copy of the cluster. */
+    public static List<String> listConflictReasons(ClusterArchive archive, long firstNumber, long lastNumber)
+            throws IOException {
+        return archive.listConflicts().stream()
+                .filter(conflict -> conflict.overlapsPoints(firstNumber, lastNumber))
+                .map(ConflictName::describeProblem)
+                .toList();
+    }
+
+    static String describeDifference(int shardId, PointName name) {
+        return "a scrub has found differing stores of shardId=" + shardId + ", so the points up to " + name.formatName()
+                + " may have wrong rows of it";
+    }
+}
