@@ -2,6 +2,7 @@ package io.shardgate.backup;
 
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -65,7 +67,11 @@ public final class ArchiveVerifier {
     }
 
     private Result verifyPoints() throws IOException {
+        Optional<PointName> recordedName = findRecordedLastPoint();
         List<PointName> names = archive.listPoints();
+        recordedName
+                .filter(recorded -> names.isEmpty() || names.getLast().number() < recorded.number())
+                .ifPresent(recorded -> problems.add("the newest points are missing, up to " + recorded.formatName()));
         findDeletedPoints(names);
         collectChains(names);
         for (List<LongestChain> relatedChains : chains.values().stream()
@@ -87,6 +93,15 @@ public final class ArchiveVerifier {
                         .toList(),
                 objectCount,
                 List.copyOf(problems));
+    }
+
+    private Optional<PointName> findRecordedLastPoint() throws IOException {
+        try {
+            return archive.findRecordedLastPoint();
+        } catch (DamagedArchiveException e) {
+            problems.add(String.valueOf(e.getMessage()));
+            return Optional.empty();
+        }
     }
 
     private void collectChains(List<PointName> names) throws IOException {

@@ -56,7 +56,7 @@ public record ChainReader(ClusterArchive archive, ShardChain chain) {
     }
 
     /** Like {@link #selectSlices}, but passes each missing range to {@code gapListener}, and continues after it. */
-    List<SegmentSlice> selectExistingSlices(
+    public List<SegmentSlice> selectExistingSlices(
             List<SegmentName> segments, long previousSequence, Consumer<SegmentName> gapListener) {
         List<SegmentSlice> slices = new ArrayList<>();
         long sequence = chain.skipLostRanges(previousSequence);

@@ -62,6 +62,10 @@ public final class WriteFeed {
             this.slices = slices;
         }
 
+        public long getLastSequence() {
+            return reader.chain().sequence();
+        }
+
         /** Returns the next write, or null once the whole chain counts as delivered. */
         public @Nullable ArchivedWrite peekWrite() throws IOException {
             for (; sliceIndex < slices.size(); sliceIndex++) {

@@ -11,6 +11,7 @@ import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadReply;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.topology.ClockSequences;
 import io.shardgate.core.topology.RestoreSource;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.ConvergenceChecker;
@@ -23,6 +24,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SeededRandom;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +78,22 @@ class ArchiveRestoreTest {
                         .reason())
                 .contains("not empty");
         assertThat(target.runCommand("GET", "later").getText()).isEqualTo("1");
+    }
+
+    @Test
+    void clockBehindTheArchiveReusesNoKeyVersionOfTheArchivedCluster() {
+        startTarget(2, 2);
+        long newestPointMillis =
+                target.router.getWallClockMillis() + Duration.ofDays(30).toMillis();
+        target.cluster.runCommand(
+                new AdminCommand.RestoreArchive(
+                        command.source(), command.pools(), command.shardIds(), newestPointMillis),
+                AdminResult.Done.class);
+        assertRestored("checkpointed", "logged");
+
+        target.runCommand("SET", "later", "1");
+        assertThat(Long.parseLong(target.runCommand("KEYVERSION", "later").toString()))
+                .isGreaterThan(ClockSequences.computeClockSequence(newestPointMillis));
     }
 
     @Test

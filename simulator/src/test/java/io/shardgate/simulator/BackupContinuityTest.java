@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.backup.ArchiveVerifier;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
@@ -19,6 +20,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -57,6 +59,20 @@ class BackupContinuityTest {
         scenario.runForMillis(10_000);
         assertThat(backup.fetchStatus().settings().isRunning()).isFalse();
         assertThat(backup.archive.listPoints()).isEqualTo(points);
+    }
+
+    @Test
+    void stopDirectlyAfterTheLossOfTheMetadataIsFinal() {
+        Fault loss = scenario.network.dropMessages(Scenario.hasType(BackupMessage.class));
+        restartAll(Map.of());
+        List<AdminResult> results = new ArrayList<>();
+        cluster.getAdmin().sendCommand(new AdminCommand.StopBackup(), 30 * Durations.SECOND, results::add);
+        scenario.runForMillis(1_000);
+        loss.endFault();
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
+
+        scenario.runForMillis(10_000);
+        assertThat(backup.fetchStatus().settings().isRunning()).isFalse();
     }
 
     @Test
@@ -115,6 +131,17 @@ class BackupContinuityTest {
         scenario.submitDeposit();
         backup.waitForRestorePoint();
         assertThat(backup.readLastChain(0).sequence()).isEqualTo(scenario.getTokenSequence());
+    }
+
+    @Test
+    void verifierNoticesTheDeletionOfTheNewestPointOfAStoppedBackup() throws IOException {
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        scenario.runForMillis(2_000);
+        String lastName = backup.archive.listPoints().getLast().formatName();
+        objects.keySet().removeIf(name -> name.endsWith(lastName));
+
+        assertThat(ArchiveVerifier.verifyArchive(backup.archive, _ -> {}).problems())
+                .containsExactly("the newest points are missing, up to " + lastName);
     }
 
     @Test

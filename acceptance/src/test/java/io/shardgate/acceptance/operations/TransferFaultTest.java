@@ -2,6 +2,7 @@ package io.shardgate.acceptance.operations;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.HOST;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,10 +12,12 @@ import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +27,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,17 +189,48 @@ class TransferFaultTest {
         source.set("gold", "1");
         Path file = Files.writeString(directory.resolve("input"), "{\"key\":\"gold\",\"value\":1}");
         for (Object input : List.of(file, formatUrl(valkey.getPort()))) {
-            AtomicBoolean isRecovered = new AtomicBoolean();
-            // After a forced recovery, a shard accepts only new sessions.
-            try (CommandProxy proxy = new CommandProxy(() -> routerPort, arguments -> {
-                isRecovered.compareAndSet(false, arguments.contains("SET"));
-                return isRecovered.get() && arguments.getFirst().equals("SESSION") && !arguments.contains("NEW")
-                        ? "-BADTOKEN the token is ahead of the shard\r\n"
-                        : null;
-            })) {
+            try (CommandProxy proxy = createRecoveringProxy("SET")) {
                 runTransfer(proxy.getPort(), "import", input).assertFailure("a forced recovery during the import");
             }
         }
+    }
+
+    @Test
+    void exportFailsIfAShardRefusesItsInitialSequence() throws IOException {
+        jedis.set("gold", "1");
+        Path file = directory.resolve("output");
+        for (Object output : List.of(file, "-")) {
+            try (CommandProxy proxy = createRecoveringProxy("SCAN")) {
+                runTransfer(proxy.getPort(), "export", output).assertFailure("a forced recovery during the export");
+            }
+        }
+
+        assertThat(file).doesNotExist();
+    }
+
+    @Test
+    void followPrintsNoCutoverStepAfterAForcedRecovery() throws IOException {
+        source.set("gold", "1");
+        source.configSet("min-replicas-to-write", "1000");
+        try (CommandProxy proxy = createRecoveringProxy("SET")) {
+            CommandResult result = runTransfer(proxy.getPort(), "import", formatUrl(valkey.getPort()), "--follow");
+
+            result.assertFailure("a forced recovery during the import");
+            assertThat(result.stderr()).doesNotContain("After the switch");
+        }
+    }
+
+    @Test
+    void failedImportSaysThatItsKeysDoNotExpire() throws IOException {
+        Path file = directory.resolve("input.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write("{\"key\":\"trial\",\"value\":1,\"deadlineMillis\":1}\n"
+                    .repeat(2_000)
+                    .getBytes(UTF_8));
+        }
+        Files.writeString(file, "trailing data", StandardOpenOption.APPEND);
+
+        runTransfer(routerPort, "import", file).assertFailure("do not expire until");
     }
 
     @Test
@@ -318,10 +353,13 @@ class TransferFaultTest {
 
     @Test
     void followOfRedis6EndsOnlyIfScriptsAreDenied() throws IOException {
-        source.eval("return redis.call('SET', 'gold', '1')");
+        source.set("gold", "1");
         source.configSet("min-replicas-to-write", "1000");
+        AtomicBoolean isAclReadOnly = new AtomicBoolean(true);
         try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> {
-            if (!arguments.getFirst().equals("INFO")) {
+            if (arguments.contains("SETUSER") && isAclReadOnly.get()) {
+                return "-NOPERM this user has no permissions\r\n";
+            } else if (!arguments.getFirst().equals("INFO")) {
                 return null;
             }
             String info = source.info(arguments.size() == 1 ? "default" : arguments.getLast())
@@ -330,12 +368,14 @@ class TransferFaultTest {
         })) {
             runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
                     .assertFailure("scripts of user=default can still write");
-            source.aclSetUser("default", "-@scripting");
+            isAclReadOnly.set(false);
             runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow", "--delete-missing")
                     .assertSuccess();
         }
 
         assertThat(jedis.get("gold")).isEqualTo("1");
+        valkey.restartProcess();
+        assertThatThrownBy(() -> valkey.getClient().eval("return 1")).hasMessageStartingWith("NOPERM");
     }
 
     @Test
@@ -355,12 +395,22 @@ class TransferFaultTest {
                 .assertSuccess()
                 .stderr();
         assertThat(notice).contains("CONFIG REWRITE", readRunId());
-        source.configRewrite();
 
         valkey.restartProcess();
 
         assertThatThrownBy(() -> valkey.getClient().set("sword", "1")).hasMessageStartingWith("NOREPLICAS");
         assertThat(notice).doesNotContain(readRunId());
+    }
+
+    /** After the first {@code commandName}, the shards accept only new sessions, as after a forced recovery. */
+    private static CommandProxy createRecoveringProxy(String commandName) throws IOException {
+        AtomicBoolean isRecovered = new AtomicBoolean();
+        return new CommandProxy(() -> routerPort, arguments -> {
+            isRecovered.compareAndSet(false, arguments.contains(commandName));
+            return isRecovered.get() && arguments.getFirst().equals("SESSION") && !arguments.contains("NEW")
+                    ? "-BADTOKEN the token is ahead of the shard\r\n"
+                    : null;
+        });
     }
 
     private String readRunId() {

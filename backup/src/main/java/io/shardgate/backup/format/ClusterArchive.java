@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final String POINT_DIRECTORY = "points";
     private static final String EXPIRATION_DIRECTORY = "expirations";
     private static final String CONFLICT_DIRECTORY = "conflicts";
+    private static final String LAST_POINT_PATH = "last-point";
     private static final String ABOVE_ALL_NAMES = "~";
 
     /** Writes the cluster's marker, after which other processes can open the archive. An existing archive needs no space for it. */
@@ -80,6 +82,18 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
 
     public void writePoint(PointName name, RestorePoint point) throws IOException {
         writeObject(POINT_DIRECTORY + "/" + name.formatName(), POINT_CODEC.encodeRecord(point, point.formatLevel()));
+    }
+
+    /** Records a written point, so that the deletion of the newest points is noticed. */
+    public void recordLastPoint(PointName name) throws IOException {
+        writeObject(LAST_POINT_PATH, name.formatName().getBytes(UTF_8));
+    }
+
+    /** Release 0.3.0 records none. */
+    public Optional<PointName> findRecordedLastPoint() throws IOException {
+        return findObject(LAST_POINT_PATH) == null
+                ? Optional.empty()
+                : PointName.parseName(new String(readObject(LAST_POINT_PATH), UTF_8));
     }
 
     public RestorePoint readPoint(PointName name) throws IOException {

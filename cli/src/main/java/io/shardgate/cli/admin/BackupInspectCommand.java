@@ -66,7 +66,7 @@ final class BackupInspectCommand implements Callable<Integer> {
         }
         ProgressLine.TERMINAL.eraseLine();
         BackupManifest manifest = BackupManifest.mergeManifests(parts);
-        List<String> problems = isPartial ? List.of() : BackupCompleteness.listProblems(manifest);
+        List<String> problems = isPartial ? List.of() : BackupCompleteness.listProblemsAndUnprovenLogs(manifest);
         manifest.writeFile(manifestFile);
         printReport(manifest, manifestFile, problems);
         return problems.isEmpty() ? 0 : 1;
@@ -79,6 +79,11 @@ final class BackupInspectCommand implements Callable<Integer> {
                 .put("storageNodeCount", manifest.storageNodes().size())
                 .put("coordinatorCount", manifest.coordinators().size());
         problems.forEach(json.putArray("problems")::add);
+        List<String> defects = BackupCompleteness.listDefects(manifest);
+        defects.forEach(json.putArray("defects")::add);
+        String defectText = defects.stream()
+                .map(defect -> "\nDefect: " + Table.escapeControlCharacters(defect))
+                .collect(Collectors.joining());
         String verdict = problems.isEmpty()
                 ? "\nThe backup is complete"
                 : "\nThe backup is incomplete:\n  "
@@ -90,6 +95,6 @@ final class BackupInspectCommand implements Callable<Integer> {
                                 file,
                                 manifest.storageNodes().size(),
                                 manifest.coordinators().size(),
-                                isPartial ? "" : verdict));
+                                defectText + (isPartial ? "" : verdict)));
     }
 }

@@ -29,6 +29,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "changes", description = "Print the writes in a backup's archive as JSON Lines.")
 public final class ChangesCommand implements Callable<Integer> {
@@ -56,6 +57,12 @@ public final class ChangesCommand implements Callable<Integer> {
     @Option(names = "--follow", description = "Keep printing as the backup adds writes.")
     private boolean isFollowing;
 
+    @Option(
+            names = "--allow-inconsistent",
+            description = "End with the writes that wait for the home's part of a trade, without their positions.")
+    private boolean allowsInconsistent;
+
+    private boolean hasPositions = true;
     private final Writer output = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
 
     private final class LinePrinter implements HistoryReader.Listener {
@@ -63,7 +70,8 @@ public final class ChangesCommand implements Callable<Integer> {
         public void handleEntry(
                 FeedPosition linePosition, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
             if (write != null && time.mayBeSince(since.toEpochMilli())) {
-                printLine(ChangeJson.formatWrite(write).put("position", linePosition.formatText()));
+                ObjectNode line = ChangeJson.formatWrite(write);
+                printLine(hasPositions ? line.put("position", linePosition.formatText()) : line);
             }
         }
 
@@ -89,17 +97,33 @@ public final class ChangesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (isFollowing && allowsInconsistent) {
+            throw new CliException("--allow-inconsistent cannot be combined with --follow");
+        }
         HistoryReader reader = openReader();
         String reportedFailure = "";
         while (true) {
             String failure = printNewPoints(reader);
             if (!isFollowing) {
+                printWaitingWrites(reader);
                 return 0;
             } else if (!failure.isEmpty() && reportedFailure.isEmpty()) {
                 System.err.println("shardgate: waiting for the archive: " + failure);
             }
             reportedFailure = failure;
             Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void printWaitingWrites(HistoryReader reader) throws IOException {
+        long shardCount = reader.countWaitingShards();
+        if (shardCount > 0 && allowsInconsistent) {
+            hasPositions = false;
+            reader.readWaitingWrites();
+            output.flush();
+        } else if (shardCount > 0) {
+            throw new CliException("the last writes of " + shardCount + " shards wait for the home's part of a trade,"
+                    + " which may not be archived yet. Continue with --after later, or add --allow-inconsistent");
         }
     }
 
@@ -116,6 +140,7 @@ public final class ChangesCommand implements Callable<Integer> {
             throw new CliException("the archive has no restore point");
         } else if (resumed == null) {
             PointName baseName = PointName.listLeadingBefore(names, since).reversed().stream()
+                    .filter(name -> tag != null || name.isConsistent())
                     .findFirst()
                     .flatMap(name -> PointName.findLastCutBy(names, name))
                     .orElse(names.getFirst());

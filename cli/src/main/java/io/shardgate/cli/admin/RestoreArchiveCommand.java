@@ -76,7 +76,14 @@ final class RestoreArchiveCommand implements Callable<Integer> {
             RestoreSource source = new RestoreSource(archiveOptions.getUrl(), archive.clusterId(), name.formatName());
             String restoreTime = RestoreWindow.formatTime(name.timeMillis());
             String summary = session.executeCommand(
-                                    new AdminCommand.RestoreArchive(source, point.pools(), point.listShardIds()),
+                                    new AdminCommand.RestoreArchive(
+                                            source,
+                                            point.pools(),
+                                            point.listShardIds(),
+                                            names.stream()
+                                                    .mapToLong(PointName::timeMillis)
+                                                    .max()
+                                                    .orElse(0)),
                                     AdminResult.Done.class)
                             .summary()
                     + ", as of " + restoreTime;

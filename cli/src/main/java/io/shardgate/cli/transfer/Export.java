@@ -25,6 +25,7 @@ public final class Export {
         try (ServerConnection connection = new ServerConnection(cluster, 0)) {
             String clusterId = readClusterId(connection);
             ServerSource source = new ServerSource(connection, 0, report);
+            RecoveryDetector detector = new RecoveryDetector(connection, "export may have lost exported writes");
             Path path = Path.of(name);
             if (isStandardOutput(name) || (Files.exists(path) && !Files.isRegularFile(path))) {
                 try (OutputStream output = isStandardOutput(name)
@@ -37,12 +38,13 @@ public final class Export {
                                     ProgressFile.createDisabled())
                             .transferKeys(null);
                 }
+                String _ = detector.readVerifiedSequences();
             } else {
                 writeFile(
                         source,
                         report,
                         clusterId,
-                        new ShardSequences(connection).readSequences(),
+                        detector,
                         Files.exists(path) ? path.toRealPath() : path.toAbsolutePath(),
                         isRestarting);
             }
@@ -60,21 +62,22 @@ public final class Export {
         return clusterId;
     }
 
-    /** {@code initialSequences} precede the first read, because any later write may have outdated a line. */
     private static void writeFile(
             ServerSource source,
             TransferReport report,
             String clusterId,
-            String initialSequences,
+            RecoveryDetector detector,
             Path path,
             boolean isRestarting)
             throws IOException {
         // With the cluster's ID in the name, no export of another cluster is continued.
         Path partialPath = Path.of(path + "." + clusterId + ".partial");
-        ProgressFile progressFile = new ProgressFile("export " + partialPath, () -> initialSequences);
+        // The sequences precede the first read, because any later write may have outdated a line.
+        ProgressFile progressFile = new ProgressFile("export " + partialPath, detector::formatInitialSequences);
         try (LineSink sink = LineSink.openFile(partialPath, report::addChange)) {
             new TransferRun(source, sink, report, progressFile)
                     .transferKeys(sink.resumeFile(progressFile, isRestarting));
+            String _ = detector.readVerifiedSequences();
             progressFile.deleteFile();
             DurableFiles.renameFile(partialPath, path);
         }

@@ -48,12 +48,11 @@ record FollowedSource(ServerSource source, SourceFence fence, ChangeTracker trac
         Deadline noticeDeadline = new Deadline(Duration.ZERO);
         while (true) {
             long startNanos = System.nanoTime();
-            boolean isFenced = fence.isFenced();
+            boolean isFenced = fence.completeFence();
             int keyCount = copyChangedKeys(listener);
             long _ = sink.flushChanges();
             source.checkDatabaseNotSwapped();
-            if (isFenced && fence.isFenced()) {
-                TransferReport.printNotice(fence.describeLastStep());
+            if (isFenced && fence.completeFence()) {
                 return;
             } else if (noticeDeadline.hasExpired()) {
                 TransferReport.printNotice("Following the source: " + keyCount + " changed keys took "

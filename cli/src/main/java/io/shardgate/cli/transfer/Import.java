@@ -102,6 +102,7 @@ public final class Import implements AutoCloseable {
                 try (ChangeTracker tracker = new ChangeTracker(server)) {
                     copyKeys(new FollowedSource(source, fence, tracker, sink), sink);
                 }
+                TransferReport.printNotice(fence.saveFence());
             } else {
                 copyKeys(source, sink);
             }
@@ -109,16 +110,25 @@ public final class Import implements AutoCloseable {
     }
 
     private void copyFile(FileSource source) throws IOException {
-        RecoveryDetector detector = new RecoveryDetector(clusterConnection);
+        RecoveryDetector detector = createDetector();
         ProgressFile progressFile = createProgressFile(source, detector);
         Path deadlinePath = progressFile.locateCompanionFile();
         try (LineSink deadlines = LineSink.openFile(deadlinePath, _ -> {})) {
-            try (ClusterSink<KeyWriter> sink = createWritingSink()) {
-                new TransferRun(source, new DeferredDeadlines(sink, deadlines), report, progressFile)
-                        .transferKeys(deadlines.resumeFile(progressFile, mode.isRestarting()));
-            }
-            if (deadlines.flushChanges() > 0) {
-                activateDeadlines(deadlinePath);
+            try {
+                try (ClusterSink<KeyWriter> sink = createWritingSink()) {
+                    new TransferRun(source, new DeferredDeadlines(sink, deadlines), report, progressFile)
+                            .transferKeys(deadlines.resumeFile(progressFile, mode.isRestarting()));
+                }
+                if (deadlines.flushChanges() > 0) {
+                    activateDeadlines(deadlinePath);
+                }
+            } catch (IOException | RuntimeException e) {
+                if (deadlines.flushChanges() > 0) {
+                    TransferReport.printNotice(
+                            "The keys that were imported with a deadline do not expire until an import"
+                                    + " of their lines has reached its end");
+                }
+                throw e;
             }
             String _ = detector.readVerifiedSequences();
             progressFile.deleteFile();
@@ -136,6 +146,10 @@ public final class Import implements AutoCloseable {
         }
     }
 
+    private RecoveryDetector createDetector() throws IOException {
+        return new RecoveryDetector(clusterConnection, "import may have lost imported keys");
+    }
+
     private ProgressFile createProgressFile(KeySource source, RecoveryDetector detector) throws IOException {
         String identity = source.readIdentity();
         return new ProgressFile(
@@ -143,7 +157,7 @@ public final class Import implements AutoCloseable {
     }
 
     private void copyKeys(KeySource source, KeySink sink) throws IOException {
-        RecoveryDetector detector = new RecoveryDetector(clusterConnection);
+        RecoveryDetector detector = createDetector();
         ProgressFile progressFile = createProgressFile(source, detector);
         new TransferRun(source, sink, report, progressFile)
                 .transferKeys(mode.isRestarting() ? null : progressFile.readProgress());

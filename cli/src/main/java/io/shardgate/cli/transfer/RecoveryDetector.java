@@ -20,16 +20,23 @@ import java.util.Map;
  */
 final class RecoveryDetector {
     private final ServerConnection connection;
+    private final String consequence;
     private final ShardSequences sequences;
     private final Map<Integer, ShardToken> initialTokens;
 
-    RecoveryDetector(ServerConnection connection) throws IOException {
+    /** {@code consequence} continues the error message "a forced recovery during the". */
+    RecoveryDetector(ServerConnection connection, String consequence) throws IOException {
+        this.consequence = consequence;
         this.connection = connection;
         sequences = new ShardSequences(connection);
         initialTokens = sequences.readTokens();
     }
 
-    /** Returns {@link ShardSequences#readSequences}. Throws a CliException if a forced recovery precedes that result. */
+    String formatInitialSequences() {
+        return ShardSequences.formatSequences(initialTokens);
+    }
+
+    /** Returns the {@linkplain ShardSequences sequences} as text. Throws a CliException if a forced recovery precedes that result. */
     String readVerifiedSequences() throws IOException {
         Map<Integer, ShardToken> tokens = sequences.readTokens();
         List<byte[][]> commands = new ArrayList<>();
@@ -41,8 +48,7 @@ final class RecoveryDetector {
         for (Object reply : connection.executeCommands(commands)) {
             if (reply instanceof ErrorReply error
                     && ShardgateException.parseErrorCode(error.message()).equals("BADTOKEN")) {
-                throw new CliException(
-                        "a forced recovery during the import may have lost imported keys; repeat the command");
+                throw new CliException("a forced recovery during the " + consequence + "; repeat the command");
             }
             List<?> _ = connection.castReply(reply, List.class);
         }

@@ -33,10 +33,6 @@ final class ShardSequences {
         this.connection = connection;
     }
 
-    String readSequences() throws IOException {
-        return formatSequences(readTokens());
-    }
-
     static String formatSequences(Map<Integer, ShardToken> tokens) {
         Map<Integer, Long> sequences = new TreeMap<>();
         tokens.forEach((shardId, shard) -> sequences.put(shardId, shard.token().getSequence(shardId)));

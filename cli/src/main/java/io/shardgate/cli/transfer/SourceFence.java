@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.protocol.RespReplyParser.ErrorReply;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 
-/** Verifies that a Redis or Valkey server refuses every write, on the connection that reads its keys. */
+/** Completes the fence of a Redis or Valkey server, and verifies that it refuses every write, on the connection that reads its keys. */
 final class SourceFence {
     /** No deployment has this many replicas, so the setting is an operator's fence. */
     private static final int FENCE_REPLICA_COUNT = 1_000;
@@ -42,18 +43,46 @@ final class SourceFence {
     }
 
     String describeFirstStep() {
-        return (exemptsScripts ? "This version also needs " + SCRIPT_FENCE_COMMAND + " for each user first. " : "")
-                + "To finish, run on it: " + FENCE_COMMAND;
+        return "To finish, run on it: " + FENCE_COMMAND;
     }
 
-    /** The setting is only in the server's memory. */
-    String describeLastStep() {
-        return "The source refuses writes until it restarts; keep that setting with CONFIG REWRITE. After the switch, check that"
-                + " it is still the primary, with run_id:" + runId;
+    /** Returns whether the server refuses every write. Once the operator has fenced it, this first denies its exempt scripts. */
+    boolean completeFence() throws IOException {
+        if (!isFenced()) {
+            return false;
+        }
+        List<String> userNames = exemptsScripts ? listScriptUsers() : List.of();
+        for (String userName : userNames) {
+            Object reply = connection.executeCommand("ACL", "SETUSER", userName, "-@scripting");
+            if (listScriptUsers().contains(userName)) {
+                throw new CliException("scripts of user=" + userName
+                        + " can still write, because the source is older than Redis 7.0"
+                        + (reply instanceof ErrorReply error ? ", and it replied: " + error.message() : "") + "; run "
+                        + SCRIPT_FENCE_COMMAND + ", and repeat the command with --delete-missing");
+            }
+            TransferReport.printNotice("Denied the scripts of the source's user=" + userName
+                    + ", because this version exempts them from min-replicas-to-write");
+        }
+        return userNames.isEmpty();
+    }
+
+    /** Writes the fence to the server's files, so that it outlasts a restart. Returns the operator's last steps. */
+    String saveFence() throws IOException {
+        Object reply = connection.executeCommand("CONFIG", "REWRITE");
+        if (exemptsScripts
+                && !(reply instanceof ErrorReply)
+                && !readTextSetting("aclfile").isEmpty()) {
+            reply = connection.executeCommand("ACL", "SAVE");
+        }
+        return (reply instanceof ErrorReply error
+                        ? "The source refuses writes only until it restarts, because it cannot save its settings ("
+                                + error.message() + "); put min-replicas-to-write in its start options"
+                        : "The source refuses writes, and CONFIG REWRITE has saved that setting")
+                + ". After the switch, check that it is still the primary, with run_id:" + runId;
     }
 
     /** Returns whether the operator has run {@link #FENCE_COMMAND}. Throws a CliException if the server still accepts writes. */
-    boolean isFenced() throws IOException {
+    private boolean isFenced() throws IOException {
         if (readSetting("min-replicas-max-lag") == 0) {
             throw new CliException(
                     "--follow needs min-replicas-max-lag above 0 on the source, or it cannot refuse writes");
@@ -62,8 +91,6 @@ final class SourceFence {
         } else if (!(connection.executeCommand("DEL", "shardgate-absent-" + UUID.randomUUID()) instanceof ErrorReply)) {
             throw new CliException("the source accepts writes after " + FENCE_COMMAND
                     + "; stop its clients, and import with --delete-missing instead of --follow");
-        } else if (exemptsScripts && hasUsedScripts()) {
-            checkScriptsDenied();
         }
         return true;
     }
@@ -86,28 +113,26 @@ final class SourceFence {
         return false;
     }
 
-    private boolean hasUsedScripts() throws IOException {
-        Map<String, String> info = connection.readInfo("all");
-        return !"0".equals(info.get("number_of_cached_scripts"))
-                || SCRIPT_COMMANDS.stream().anyMatch(command -> info.containsKey("cmdstat_" + command));
-    }
-
     /** A disabled user counts too, because its connections stay open. */
-    private void checkScriptsDenied() throws IOException {
+    private List<String> listScriptUsers() throws IOException {
+        List<String> userNames = new ArrayList<>();
         for (Object line : connection.castReply(connection.executeCommand("ACL", "LIST"), List.class)) {
             String userRules = new String(connection.castReply(line, byte[].class), UTF_8);
             if (allowsScripts(userRules)) {
-                throw new CliException("scripts of user=" + userRules.split(" ", 3)[1]
-                        + " can still write, because the source is older than Redis 7.0; run " + SCRIPT_FENCE_COMMAND
-                        + ", and repeat the command with --delete-missing");
+                userNames.add(userRules.split(" ", 3)[1]);
             }
         }
+        return userNames;
     }
 
     private long readSetting(String name) throws IOException {
+        return Long.parseLong(readTextSetting(name));
+    }
+
+    private String readTextSetting(String name) throws IOException {
         Object reply = connection.executeCommand("CONFIG", "GET", name);
         if (reply instanceof List<?> pair && pair.size() == 2 && pair.getLast() instanceof byte[] value) {
-            return Long.parseLong(new String(value, UTF_8));
+            return new String(value, UTF_8);
         }
         throw new CliException("--follow needs CONFIG GET " + name + " on the source"
                 + (reply instanceof ErrorReply error ? ", which replied: " + error.message() : ""));

@@ -246,7 +246,8 @@ public final class AdminService {
             case UpgradeCluster _ -> formatLevels.upgradeCluster();
             case AdminCommand.StartBackup start -> backups.startBackup(requestId, start);
             case AdminCommand.StopBackup _ -> backups.stopBackup();
-            case AdminCommand.GetBackup _ -> new AdminResult.Backup(backups.getStatus());
+            case AdminCommand.GetBackup _ ->
+                backups.awaitSettings().orElseGet(() -> new AdminResult.Backup(backups.getStatus()));
             case AdminCommand.RestoreArchive archive -> {
                 formatLevels.chooseInitialLevel();
                 yield restore.restoreArchive(requestId, archive);

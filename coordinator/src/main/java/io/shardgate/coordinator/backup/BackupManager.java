@@ -17,6 +17,7 @@ import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupNotice;
 import io.shardgate.core.message.BackupMessage.BackupReport;
 import io.shardgate.core.message.BackupMessage.CutReply;
+import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.BackupSettings;
@@ -72,6 +73,9 @@ public final class BackupManager {
     private BackupSettings settings = BackupSettings.NONE;
     private @Nullable Activity activity;
 
+    /** A member has reported its settings since the election, as it does before each CutReply. */
+    private boolean areSettingsConfirmed;
+
     /** The archive of the cluster whose directories this one was restored from, until the first start or stop; or empty. */
     private String originalUrl = "";
 
@@ -90,7 +94,12 @@ public final class BackupManager {
 
     public void handleMessage(Peer sender, BackupMessage message) {
         switch (message) {
-            case CutReply reply when activity != null -> activity.context.handleReply(reply.requestId(), reply);
+            case CutReply reply -> {
+                areSettingsConfirmed = true;
+                if (activity != null) {
+                    activity.context.handleReply(reply.requestId(), reply);
+                }
+            }
             case UploadReply reply when activity != null -> activity.context.handleReply(reply.uploadId(), reply);
             case BackupReport(BackupSettings reported)
             when reported.clusterId() == state.getClusterId() -> {
@@ -102,6 +111,24 @@ public final class BackupManager {
             }
             default -> {}
         }
+    }
+
+    /** Returns a pending result while old or lost metadata may hide a running backup or its options, and asks the members. */
+    public Optional<AdminResult> awaitSettings() {
+        if (areSettingsConfirmed
+                || activity != null
+                || !state.isInitialized()
+                || state.restore.isRunning()
+                || context.writer.getFormatLevel() < FormatLevels.BACKUP) {
+            return Optional.empty();
+        }
+        // The request would end a primary's hold for a restore.
+        CutRequest request = new CutRequest(context.createRandomId(), 0);
+        for (Group group : state.getGroups().values()) {
+            group.listNodes(node -> !node.getId().equals(group.getPrimaryId()))
+                    .forEach(node -> node.sendMessage(request));
+        }
+        return Optional.of(new AdminResult.Pending("no member has confirmed the backup's settings since the election"));
     }
 
     /** An {@code intervalMillis} of 0 selects the default. */
@@ -144,9 +171,11 @@ public final class BackupManager {
         return new AdminResult.Done("The backup to " + url + " has started");
     }
 
-    public AdminResult stopBackup() {
-        if (!settings.isRunning() && originalUrl.isEmpty()) {
-            return new AdminResult.Done("No backup is running");
+    public AdminResult stopBackup() throws AdminCommandException {
+        if (!state.isInitialized()) {
+            throw new AdminCommandException("the cluster is not initialized");
+        } else if (!settings.isRunning() && originalUrl.isEmpty()) {
+            return awaitSettings().orElse(new AdminResult.Done("No backup is running"));
         }
         saveSettings(settings.createStopped(state.getClusterId(), computeNextVersion()));
         return new AdminResult.Done("The backup has stopped; its archive stays as it is");

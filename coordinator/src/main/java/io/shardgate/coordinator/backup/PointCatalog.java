@@ -172,6 +172,7 @@ final class PointCatalog {
                             WriterConflicts.resolveConflicts(archive, requireNonNull(previous), cut::lacksWritesOf);
                         }
                         archive.writePoint(name, point);
+                        archive.recordLastPoint(name);
                     }
                     return isContinuous;
                 },

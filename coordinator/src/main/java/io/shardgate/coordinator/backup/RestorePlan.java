@@ -63,7 +63,7 @@ final class RestorePlan {
                 clusterId,
                 source,
                 requestId,
-                ClockSequences.computeClockSequence(context.getWallClockMillis()),
+                computeClockSequence(context.getWallClockMillis(), command.newestPointMillis()),
                 listDiscardedIds(state),
                 false));
         for (Group group : state.getGroups().values()) {
@@ -88,6 +88,16 @@ final class RestorePlan {
                     new ShardRoute(childId, 1, allowedGroupIds.get(index % allowedGroupIds.size()))));
         }
         return entries;
+    }
+
+    /** A clock that is behind the archive would give the sequences that the archived cluster used at that time. */
+    private static long computeClockSequence(long wallClockMillis, long newestPointMillis) {
+        long clockSequence = ClockSequences.computeClockSequence(wallClockMillis);
+        return wallClockMillis >= newestPointMillis
+                ? clockSequence
+                : ClockSequences.computeNextSequence(
+                        ClockSequences.computeClockSequence(newestPointMillis) + ClockSequences.SKIPPED_SEQUENCE_COUNT,
+                        clockSequence);
     }
 
     private static List<Long> listDiscardedIds(ClusterState state) {

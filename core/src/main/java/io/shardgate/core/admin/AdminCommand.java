@@ -250,12 +250,19 @@ public sealed interface AdminCommand {
      * Replaces a cluster without writes by a new one with the shards of {@code source}, and is pending until they are served.
      *
      * @param pools those of the point, like {@code shardIds}
+     * @param newestPointMillis the latest time of any point of the archive, or 0
      */
     @Tag(value = 483, level = 4)
     record RestoreArchive(
             @Tag(1) RestoreSource source,
             @Tag(2) List<PoolDefinition> pools,
-            @Tag(3) List<Integer> shardIds) implements AdminCommand {}
+            @Tag(3) List<Integer> shardIds,
+            @Tag(640) long newestPointMillis)
+            implements AdminCommand {
+        public RestoreArchive(RestoreSource source, List<PoolDefinition> pools, List<Integer> shardIds) {
+            this(source, pools, shardIds, 0);
+        }
+    }
 
     /** Sets a storage node's injected delays. 0 clears a delay, and {@link #UNCHANGED} keeps its last value. */
     @Tag(18)

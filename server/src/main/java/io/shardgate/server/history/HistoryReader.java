@@ -43,7 +43,12 @@ public final class HistoryReader {
     /** While it is present, this reader repeats an earlier one, and its listener gets nothing. */
     private @Nullable FeedPosition replayedPosition;
 
-    /** The shards of the point that is being read. */
+    private DeliveredHomes deliveredHomes = new DeliveredHomes();
+
+    /** The point that is being read. */
+    private @Nullable RestorePoint currentPoint;
+
+    /** The shards of {@link #currentPoint}. */
     private @Nullable PoolTable pools;
 
     /** The time of the last consistent point that was read, or 0. Any other kind of point may lag behind its time in a shard. */
@@ -95,14 +100,20 @@ public final class HistoryReader {
             public void handleGap(
                     PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
                     throws IOException {
-                if (replayedPosition == null) {
-                    listener.handleGap(point, shardId, previousSequence, lastSequence, isLost);
+                if (replayedPosition == null && isLost) {
+                    new SplitLosses(archive, point, requireNonNull(currentPoint), shardId, listener)
+                            .announceLoss(previousSequence, lastSequence);
+                } else if (replayedPosition == null) {
+                    listener.handleGap(point, shardId, previousSequence, lastSequence, false);
                 }
             }
         });
     }
 
-    /** Begins after the writes of {@code baseName}, which is one of the archive's {@code names}. */
+    /**
+     * Begins after the writes of {@code baseName}, which is one of the archive's {@code names}. Without a {@code tag}, the positions
+     * can be resumed only if that point is consistent or the first.
+     */
     public static HistoryReader startAfterPoint(
             ClusterArchive archive, List<PointName> names, PointName baseName, @Nullable HashTag tag, Listener listener)
             throws IOException {
@@ -122,25 +133,44 @@ public final class HistoryReader {
             throws IOException {
         List<PointName> earlierNames =
                 names.stream().takeWhile(name -> !position.isInPoint(name)).toList();
-        // If the first number was used twice, the reader has begun at the earlier of those points.
+        if (earlierNames.size() == names.size()) {
+            return null;
+        }
+        PointName positionName = names.get(earlierNames.size());
+        // Which shards wait depends on every point since the last consistent one.
+        boolean mayWait = tag == null && (position.isMerged() || !positionName.isConsistent());
+        long baseNumber = findBaseNumber(earlierNames, position.pointNumber(), mayWait);
         List<PointName> baseNames = earlierNames.stream()
-                .filter(name -> name.number() == Math.max(1, position.pointNumber() - 1))
+                .filter(name -> name.number() == baseNumber)
                 .toList();
-        if (baseNames.isEmpty() || earlierNames.size() == names.size()) {
+        if (baseNames.isEmpty()) {
             return null;
         }
         HistoryReader reader = new HistoryReader(archive, names, baseNames, tag, listener);
-        if (!position.isMerged()) {
+        if (position.isMerged()) {
+            // Only with the same points is the order the same.
+            int pointCount = earlierNames.size() - earlierNames.indexOf(baseNames.getFirst());
+            if (tag == null && pointCount == Math.max(1, position.pointNumber() - baseNumber)) {
+                reader.replayedPosition = position;
+            } else {
+                reader.feed.skipShardWrites(position.shardId(), position.sequence());
+            }
+        } else if (!mayWait) {
             reader.unmergedPosition = position;
-            reader.feed.skipWrites(
-                    archive.readPoint(names.get(earlierNames.size())), position.shardId(), position.sequence());
-        } else if (tag == null && baseNames.equals(List.of(earlierNames.getLast()))) {
-            // Only with the same base is the order the same.
-            reader.replayedPosition = position;
-        } else {
-            reader.feed.skipShardWrites(position.shardId(), position.sequence());
+            reader.feed.skipWrites(archive.readPoint(positionName), position.shardId(), position.sequence());
         }
         return reader;
+    }
+
+    /** If the first number was used twice, the reader has begun at the earlier of those points. */
+    private static long findBaseNumber(List<PointName> earlierNames, long positionNumber, boolean needsConsistency) {
+        long baseNumber = positionNumber - 1;
+        for (PointName name : earlierNames.reversed()) {
+            if (needsConsistency && name.number() == baseNumber && !name.isConsistent()) {
+                baseNumber--;
+            }
+        }
+        return Math.max(1, baseNumber);
     }
 
     /** Reads the points that follow those read so far. After an exception, another call continues with the first unread write. */
@@ -154,8 +184,22 @@ public final class HistoryReader {
         }
         for (int index = lastIndex + 1; index < names.size(); index++) {
             latestMillis = Math.max(latestMillis, PointName.computeCutEndMillis(names, index));
-            readPoint(names.get(index));
+            readPoint(names.get(index), !names.get(index).isConsistent());
         }
+    }
+
+    /** Returns the number of shards whose further writes in the last point wait for the home's part of a transaction. */
+    public long countWaitingShards() {
+        return tag != null || currentPoint == null
+                ? 0
+                : currentPoint.shards().stream()
+                        .filter(chain -> feed.getDeliveredSequence(chain.shardId()) < chain.sequence())
+                        .count();
+    }
+
+    /** Delivers the writes of those shards. Their positions cannot be resumed, and this reader must not continue. */
+    public void readWaitingWrites() throws IOException {
+        readPoint(lastName, false);
     }
 
     /** Returns the time of the last consistent point that was read to its end, or 0. */
@@ -168,8 +212,9 @@ public final class HistoryReader {
         return feed.getDeliveredSequence(shardId);
     }
 
-    private void readPoint(PointName name) throws IOException {
+    private void readPoint(PointName name, boolean mayWait) throws IOException {
         RestorePoint point = archive.readPoint(name);
+        currentPoint = point;
         pools = point.createPoolTable(archive.clusterId());
         SequencedMap<Integer, WriteFeed.ChainCursor> cursors = new LinkedHashMap<>();
         for (ShardChain chain : tag == null
@@ -182,12 +227,15 @@ public final class HistoryReader {
                 feed.readChain(name, chain);
             }
         }
-        new PointMerger(cursors, this::findShardOfKey).deliverWrites();
-        if (replayedPosition != null) {
+        new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null).deliverWrites();
+        if (replayedPosition != null && replayedPosition.isInPoint(name)) {
             throw new DamagedArchiveException("the archive has no write at position=" + replayedPosition.formatText());
         }
         lastName = name;
-        consistentMillis = name.isConsistent() ? name.timeMillis() : consistentMillis;
+        if (name.isConsistent()) {
+            consistentMillis = name.timeMillis();
+            deliveredHomes = new DeliveredHomes();
+        }
     }
 
     private boolean isMerged(PointName name) {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers one point's writes shard by shard, except that a participant's part of a transaction first advances the home's shard to
- * the home's part. Consumers store {@linkplain FeedPosition positions} in this order, so it must depend on the archive alone.
+ * the home's part. If that may not be archived yet, the participant's shard waits for a later point.
+ * Consumers store {@linkplain FeedPosition positions} in this order, so it must depend on the archive alone.
  */
 final class PointMerger {
     /** The cursor of {@code shardId} must deliver its writes up to {@code lastSequence}. */
@@ -27,10 +28,17 @@ final class PointMerger {
     private final SequencedMap<Integer, ChainCursor> cursorsByShardId;
     private final ToIntFunction<byte[]> shardOfKey;
 
+    /** Absent if the point has the home of each part, or if no shard may wait. */
+    private final @Nullable DeliveredHomes deliveredHomes;
+
     /** For each shard that was searched, the sequences of its homes' parts by attempt ID. */
     private final Map<Integer, Map<ByteBuffer, Long>> homeSequences = new HashMap<>();
 
-    PointMerger(SequencedMap<Integer, ChainCursor> cursorsByShardId, ToIntFunction<byte[]> shardOfKey) {
+    PointMerger(
+            SequencedMap<Integer, ChainCursor> cursorsByShardId,
+            ToIntFunction<byte[]> shardOfKey,
+            @Nullable DeliveredHomes deliveredHomes) {
+        this.deliveredHomes = deliveredHomes;
         this.cursorsByShardId = cursorsByShardId;
         this.shardOfKey = shardOfKey;
     }
@@ -53,25 +61,33 @@ final class PointMerger {
                 waitingShardIds.remove(targets.pop().shardId());
                 continue;
             }
-            Target home = findUndeliveredHome(write, waitingShardIds);
-            if (home == null) {
-                target.cursor().deliverWrite();
-            } else {
-                waitingShardIds.add(home.shardId());
-                targets.push(home);
+            LoggedTransaction part = findTransaction(write);
+            if (part != null && !part.isHome()) {
+                int homeShardId = shardOfKey.applyAsInt(part.homeKey());
+                ChainCursor homeCursor =
+                        waitingShardIds.contains(homeShardId) ? null : cursorsByShardId.get(homeShardId);
+                Target home = homeCursor == null ? null : findUndeliveredHome(part, homeShardId, homeCursor);
+                if (home != null) {
+                    waitingShardIds.add(homeShardId);
+                    targets.push(home);
+                    continue;
+                } else if (homeCursor != null
+                        && deliveredHomes != null
+                        && deliveredHomes.mayBeUnarchived(part, homeCursor.getLastSequence())) {
+                    return;
+                }
+            }
+            target.cursor().deliverWrite();
+            if (part != null && deliveredHomes != null) {
+                deliveredHomes.recordDelivery(part);
             }
         }
     }
 
-    private @Nullable Target findUndeliveredHome(ArchivedWrite write, Set<Integer> waitingShardIds) throws IOException {
-        LoggedTransaction part = findTransaction(write);
-        if (part == null || part.isHome()) {
-            return null;
-        }
-        int shardId = shardOfKey.applyAsInt(part.homeKey());
-        ChainCursor cursor = waitingShardIds.contains(shardId) ? null : cursorsByShardId.get(shardId);
-        ArchivedWrite nextWrite = cursor == null ? null : cursor.peekWrite();
-        if (cursor == null || nextWrite == null) {
+    private @Nullable Target findUndeliveredHome(LoggedTransaction part, int shardId, ChainCursor cursor)
+            throws IOException {
+        ArchivedWrite nextWrite = cursor.peekWrite();
+        if (nextWrite == null) {
             return null;
         }
         Long sequence = getHomeSequences(shardId, cursor).get(ByteBuffer.wrap(part.attemptId()));

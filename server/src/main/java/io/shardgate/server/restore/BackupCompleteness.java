@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * A backup is complete if it has metadata that no storage directory is ahead of, and two current directories of each group. Each commit is on two
@@ -49,6 +51,34 @@ public final class BackupCompleteness {
                         && !metadata.cluster().removedGroupIds().contains(group.groupId()))
                 .forEach(group -> findGroupProblem(group, manifest).ifPresent(problems::add));
         return problems;
+    }
+
+    /** Returns {@link #listProblems}, or else the groups whose logs may be truncated, because release 0.1.0 did not record their end. */
+    public static List<String> listProblemsAndUnprovenLogs(BackupManifest manifest) {
+        List<String> problems = listProblems(manifest);
+        if (!problems.isEmpty()) {
+            return problems;
+        }
+        return manifest.storageNodes().stream()
+                .filter(copy -> !copy.member().isBlank())
+                .collect(Collectors.groupingBy(copy -> copy.member().groupId(), TreeMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .filter(group ->
+                        group.getValue().stream().noneMatch(copy -> copy.files().containsKey("live/log/last-blocks")))
+                .map(group ->
+                        "group " + group.getKey() + " was copied before release 0.2.0, so its last log segments may"
+                                + " be missing unnoticed; if the copies are whole, restore them with "
+                                + DirectoryRestore.ALLOW_INCOMPLETE_OPTION)
+                .toList();
+    }
+
+    /** Returns the defects of single directories, which a complete backup may have too. */
+    public static List<String> listDefects(BackupManifest manifest) {
+        return manifest.storageNodes().stream()
+                .flatMap(copy ->
+                        copy.defects().stream().map(defect -> copy.member().nodeId() + " " + defect))
+                .toList();
     }
 
     private static Optional<String> findMemberProblem(StoredMetadata metadata, MemberIdentity member) {

@@ -51,7 +51,7 @@ public final class DirectoryRestore {
             boolean isIncompleteAllowed)
             throws IOException {
         if (!isIncompleteAllowed || manifest.coordinators().isEmpty()) {
-            requireNoProblem("the backup is incomplete", BackupCompleteness.listProblems(manifest));
+            requireNoProblem("the backup is incomplete", BackupCompleteness.listProblemsAndUnprovenLogs(manifest));
         }
         DirectoryRestore restore = new DirectoryRestore(manifest);
         List<String> problems = new ArrayList<>(otherProblems);

@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommitCommands;
@@ -29,12 +33,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryReaderTest implements HistoryReader.Listener {
     private final List<DecodedWrite> writes = new ArrayList<>();
+    private final List<String> gaps = new ArrayList<>();
 
     @TempDir
     private Path directory;
 
     private ArchivedShard shard;
     private HistoryReader reader;
+    private boolean expectsGaps;
 
     @BeforeEach
     void startReader() throws IOException {
@@ -102,6 +108,26 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @Test
+    void lossOfOneChildNamesNoWriteOfTheParentThatItsSiblingHasKept() throws IOException {
+        // The key "b" is in the lower half of the slots, and "a" in the upper one.
+        for (String key : List.of("a", "b", "b", "a", "b")) {
+            shard.runWrite(11_000, "SET " + key + " 1");
+        }
+        shard.writePoint(20_000);
+        List<ShardChain> children = List.of(
+                new ShardChain(16_384, 100, 100, List.of(new SequenceRange(1, 1, 99)), null, 0),
+                new ShardChain(32_768, 0, 5, List.of(), null, 0));
+        shard.archive.writePoint(
+                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
+                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), children, List.of(), 0));
+        expectsGaps = true;
+
+        reader.readNewPoints();
+
+        assertThat(gaps).containsExactly("lost 0:2..2", "lost 0:3..3", "lost 0:5..5", "lost 16384:1..99");
+    }
+
+    @Test
     void readerFailsInAnArchiveThatWasStartedAgain() throws IOException {
         shard.writePoint(20_000);
         reader.readNewPoints();
@@ -137,7 +163,10 @@ class HistoryReaderTest implements HistoryReader.Listener {
 
     @Override
     public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
-        throw new AssertionError("unexpected gap after previousSequence=" + previousSequence);
+        assertThat(expectsGaps)
+                .as("a gap after previousSequence=" + previousSequence)
+                .isTrue();
+        gaps.add((isLost ? "lost " : "gap ") + shardId + ":" + (previousSequence + 1) + ".." + lastSequence);
     }
 
     private static DataCommand parseCommand(String commandLine) {

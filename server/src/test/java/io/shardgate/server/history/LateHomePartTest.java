@@ -10,18 +10,19 @@ import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.SegmentName;
+import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,24 +34,53 @@ class LateHomePartTest {
     private final List<Integer> deliveredShardIds = new ArrayList<>();
     private ClusterArchive archive;
 
-    @Test
-    @ExpectedFailure("the shards of the feed's lines")
-    void participantFollowsAHomeThatOnlyALaterPointHas(@TempDir Path directory) throws IOException {
+    @BeforeEach
+    void archiveParticipant(@TempDir Path directory) throws IOException {
         archive = ClusterArchive.createArchive(
                 new ObjectStores(), "file://" + directory, ClusterIds.createClusterId(2, false, 1));
         writePoint(1, PointName.Kind.CONSISTENT, 0, 0);
         writeSegment(1, new RowChange(RowChange.Kind.DELETE, TransactionRows.createIntentKey(0, ATTEMPT_ID), HOME_KEY));
         writePoint(2, PointName.Kind.INCONSISTENT, 0, 1);
+    }
+
+    @Test
+    void participantFollowsAHomeThatOnlyALaterPointHas() throws IOException {
         byte[] decision = new CommitDecision(HOME_KEY, List.of()).encodeValue();
         writeSegment(0, new RowChange(RowChange.Kind.PUT, TransactionRows.createDecisionKey(0, ATTEMPT_ID), decision));
         writePoint(3, PointName.Kind.CONSISTENT, 1, 1);
 
-        List<PointName> names = archive.listPoints();
-        HistoryReader.startAfterPoint(archive, names, names.getFirst(), null, new ShardRecorder())
-                .readNewPoints();
+        readPoints();
 
         assertThat(deliveredShardIds).containsExactlyInAnyOrder(0, 1);
         assertThat(deliveredShardIds).as("the shards of the feed's lines").containsExactly(0, 1);
+    }
+
+    @Test
+    void participantWhoseHomeIsNeverArchivedIsCountedAndCanBeRead() throws IOException {
+        HistoryReader reader = readPoints();
+        assertThat(deliveredShardIds).isEmpty();
+        assertThat(reader.countWaitingShards()).isOne();
+
+        reader.readWaitingWrites();
+
+        assertThat(deliveredShardIds).containsExactly(1);
+    }
+
+    @Test
+    void participantWaitsOnlyUntilTheHomesChainHasGrown() throws IOException {
+        writeSegment(0, new RowChange(RowChange.Kind.DELETE, RowKeys.createHeadKey(HOME_KEY), new byte[0]));
+        writePoint(3, PointName.Kind.INCONSISTENT, 1, 1);
+
+        assertThat(readPoints().countWaitingShards()).isZero();
+        assertThat(deliveredShardIds).containsExactly(0, 1);
+    }
+
+    private HistoryReader readPoints() throws IOException {
+        List<PointName> names = archive.listPoints();
+        HistoryReader reader =
+                HistoryReader.startAfterPoint(archive, names, names.getFirst(), null, new ShardRecorder());
+        reader.readNewPoints();
+        return reader;
     }
 
     private void writeSegment(int shardId, RowChange change) throws IOException {

@@ -28,9 +28,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An archive of overlapping trades between random shards, some of which span two points. */
 class PointMergerTest {
@@ -46,6 +47,11 @@ class PointMergerTest {
 
     private final long[] sequences = new long[SHARD_COUNT];
     private final Map<WriteId, WriteId> homesByParticipant = new HashMap<>();
+    private final long[] archivedSequences = new long[SHARD_COUNT];
+
+    @TempDir
+    private Path directory;
+
     private ClusterArchive archive;
     private int pointCount;
 
@@ -70,17 +76,19 @@ class PointMergerTest {
         }
     }
 
-    @BeforeEach
-    void writeArchive(@TempDir Path directory) throws IOException {
+    /** With {@code hasOutages}, most points lack the last writes of some shards. */
+    private void writeArchive(long seed, boolean hasOutages) throws IOException {
         archive = ClusterArchive.createArchive(new ObjectStores(), "file://" + directory, CLUSTER_ID);
         writePoint();
-        Random random = new Random(1);
+        Random random = new Random(seed);
         List<WriteId> unresolvedHomes = new ArrayList<>();
         for (int stepCount = 1; homesByParticipant.size() < TRADE_COUNT; stepCount++) {
             int shardId = random.nextInt(SHARD_COUNT);
             if (unresolvedHomes.isEmpty() || random.nextBoolean()) {
                 WriteId home = new WriteId(shardId, sequences[shardId] + 1);
-                byte[] decision = new CommitDecision(findKey(shardId), List.of()).encodeValue();
+                byte[] decision = new CommitDecision(
+                                findKey(shardId), List.of(new CommitDecision.Participant(findKey(0), 1)))
+                        .encodeValue();
                 unresolvedHomes.add(logWrite(
                         shardId,
                         new RowChange(
@@ -96,13 +104,18 @@ class PointMergerTest {
             }
             if (stepCount % 25 == 0) {
                 writePoint();
+            } else if (hasOutages && stepCount % 4 == 0) {
+                random.ints(3, 0, SHARD_COUNT).forEach(cutId -> archivedSequences[cutId] = sequences[cutId]);
+                writePoint(PointName.Kind.INCONSISTENT);
             }
         }
         writePoint();
     }
 
-    @Test
-    void participantFollowsItsHomeAndEachShardIsInOrder() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, true", "3, true", "4, true"})
+    void participantFollowsItsHomeAndEachShardIsInOrder(long seed, boolean hasOutages) throws IOException {
+        writeArchive(seed, hasOutages);
         List<WriteId> writes = readAll().stream().map(WriteId::fromPosition).toList();
 
         homesByParticipant.forEach((participant, home) -> assertThat(writes).containsSubsequence(home, participant));
@@ -117,8 +130,10 @@ class PointMergerTest {
         }
     }
 
-    @Test
-    void readerThatResumesOrFailsAnywhereHasTheSameLines() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, true", "3, true", "4, true"})
+    void readerThatResumesOrFailsAnywhereHasTheSameLines(long seed, boolean hasOutages) throws IOException {
+        writeArchive(seed, hasOutages);
         List<FeedPosition> positions = readAll();
         for (int index = 0; index < positions.size(); index++) {
             assertThat(resumeAfter(positions.get(index))).isEqualTo(positions.subList(index + 1, positions.size()));
@@ -134,6 +149,7 @@ class PointMergerTest {
 
     @Test
     void positionOfThePreviousReleaseFinishesItsPointShardByShard() throws IOException {
+        writeArchive(1, false);
         List<FeedPosition> laterPositions = resumeAfter(new FeedPosition(2, 2, 0, 0, false));
         assertThat(laterPositions.stream().map(WriteId::fromPosition))
                 .containsExactlyInAnyOrderElementsOf(
@@ -151,6 +167,7 @@ class PointMergerTest {
 
     @Test
     void latePointWithTheSameNumberMakesAResumedReaderSkipNothing() throws IOException {
+        writeArchive(1, false);
         List<FeedPosition> positions = readAll();
         RestorePoint point = archive.readPoint(new PointName(3, 3, PointName.Kind.CONSISTENT));
         archive.writePoint(new PointName(3, 2, PointName.Kind.CONSISTENT), point);
@@ -166,7 +183,8 @@ class PointMergerTest {
     }
 
     @Test
-    void positionThatThePointLacksIsRefused() {
+    void positionThatThePointLacksIsRefused() throws IOException {
+        writeArchive(1, false);
         assertThatThrownBy(() -> resumeAfter(new FeedPosition(2, 2, 0, 1_000, true)))
                 .hasMessageContaining("no write at position=2-2:0:1000:m");
     }
@@ -199,12 +217,17 @@ class PointMergerTest {
     }
 
     private void writePoint() throws IOException {
+        System.arraycopy(sequences, 0, archivedSequences, 0, SHARD_COUNT);
+        writePoint(PointName.Kind.CONSISTENT);
+    }
+
+    private void writePoint(PointName.Kind kind) throws IOException {
         List<ShardChain> chains = IntStream.range(0, SHARD_COUNT)
-                .mapToObj(shardId -> new ShardChain(shardId, 0, sequences[shardId], List.of(), null, 0))
+                .mapToObj(shardId -> new ShardChain(shardId, 0, archivedSequences[shardId], List.of(), null, 0))
                 .toList();
         pointCount++;
         archive.writePoint(
-                new PointName(pointCount, pointCount, PointName.Kind.CONSISTENT),
+                new PointName(pointCount, pointCount, kind),
                 new RestorePoint(1, FormatLevels.BACKUP, List.of(), chains, List.of(), 0));
     }
 

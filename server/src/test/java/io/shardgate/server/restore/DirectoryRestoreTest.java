@@ -149,6 +149,16 @@ class DirectoryRestoreTest {
     }
 
     @Test
+    void copiesWithoutTheEndOfTheirLogsNeedTheOperatorsConsent(@TempDir Path copy) throws IOException {
+        assertThatThrownBy(() -> DirectoryRestore.verifyBackup(manifest, List.of(nodeDirectory), List.of(), false))
+                .hasMessageContaining("group 0 was copied before release 0.2.0");
+
+        extractFixture("format-3", copy);
+        assertThat(BackupCompleteness.listProblemsAndUnprovenLogs(BackupInspector.inspectPath(copy.resolve("data"))))
+                .isEmpty();
+    }
+
+    @Test
     void needsTwoDirectoriesOfEachGroupAndOneOfACoordinator() throws IOException {
         BackupManifest incomplete = new BackupManifest(manifest.storageNodes().subList(0, 4), manifest.coordinators());
 
@@ -210,6 +220,8 @@ class DirectoryRestoreTest {
         deleteFiles(nodeDirectory, deletedName);
         assertThat(BackupCompleteness.listProblems(BackupInspector.inspectPath(dataRoot)))
                 .isEmpty();
+        assertThat(BackupCompleteness.listDefects(BackupInspector.inspectPath(dataRoot)))
+                .anyMatch(defect -> defect.startsWith("storage-0-0 " + expectedProblem));
 
         deleteFiles(dataRoot.resolve("storage-0-1"), deletedName);
 
@@ -231,11 +243,11 @@ class DirectoryRestoreTest {
 
     @Test
     void repetitionAcceptsOnlyTheClusterIdOfTheSameRestore() throws IOException {
-        DirectoryRestore.verifyBackup(manifest, List.of(nodeDirectory), List.of(), false)
+        DirectoryRestore.verifyBackup(manifest, List.of(nodeDirectory), List.of(), true)
                 .assignClusterId(NEW_CLUSTER_ID);
         Path secondDirectory = dataRoot.resolve("storage-1-0");
         DirectoryRestore repetition =
-                DirectoryRestore.verifyBackup(manifest, List.of(nodeDirectory, secondDirectory), List.of(), false);
+                DirectoryRestore.verifyBackup(manifest, List.of(nodeDirectory, secondDirectory), List.of(), true);
 
         assertThat(repetition.createCommand().groupIds()).containsExactly(1);
         assertThatThrownBy(() -> repetition.assignClusterId(NEW_CLUSTER_ID + 1))
