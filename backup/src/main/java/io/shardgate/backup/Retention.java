@@ -1,14 +1,19 @@
 package io.shardgate.backup;
 
+import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.core.topology.BackupSettings;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Deletes old points, and then the objects that no remaining point needs. Each point continues one of the previous number, and
@@ -18,7 +23,14 @@ public final class Retention {
     /** A longer interval between two points counts as this many intervals, so that no outage or clock step expires the archive. */
     private static final int MAX_COUNTED_INTERVAL_COUNT = 30;
 
+    private static final long MAX_CHECKPOINT_AGE_MILLIS = 24 * 3_600_000L;
+
     private Retention() {}
+
+    /** Returns the age at which a checkpoint is replaced, even if its shard has had no write. */
+    public static long computeMaxCheckpointAgeMillis(long retentionMillis) {
+        return Math.min(MAX_CHECKPOINT_AGE_MILLIS, retentionMillis);
+    }
 
     /** Returns the points that remain. The newest consistent one always does. */
     public static List<PointName> deleteExpiredObjects(ClusterArchive archive, BackupSettings settings)
@@ -44,10 +56,14 @@ public final class Retention {
             return names;
         }
         Map<Integer, Long> firstSequences = new TreeMap<>();
+        Set<CheckpointName> replacedNames =
+                sampleCheckpoints(archive, names.subList(0, names.size() - keptNames.size()), rule);
         for (PointName name : keptNames) {
             if (name.number() == firstNumber) {
-                RestorePoint.computeFirstSequences(archive.readPoint(name).shards())
+                RestorePoint point = archive.readPoint(name);
+                RestorePoint.computeFirstSequences(point.shards())
                         .forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
+                replacedNames.removeAll(listCheckpoints(archive, point));
             }
         }
         boolean isRecorded = tryRecordExpiration(archive, firstNumber);
@@ -56,11 +72,47 @@ public final class Retention {
             for (Map.Entry<Integer, Long> shard : firstSequences.entrySet()) {
                 archive.deleteShardObjectsBefore(shard.getKey(), shard.getValue());
             }
+            for (CheckpointName name : replacedNames) {
+                if (firstSequences.getOrDefault(name.shardId(), -1L) == name.sequence()) {
+                    archive.deleteCheckpoint(name);
+                }
+            }
         }
         if (!isRecorded) {
             archive.recordExpiration(firstNumber);
         }
         return keptNames;
+    }
+
+    /**
+     * Returns the checkpoints of the last of {@code names}, and of two points in each period in which a checkpoint is replaced. The name
+     * of a checkpoint does not tell whether it precedes another one at the same sequence.
+     */
+    private static Set<CheckpointName> sampleCheckpoints(
+            ClusterArchive archive, List<PointName> names, RetentionRule rule) throws IOException {
+        Set<CheckpointName> checkpoints = new LinkedHashSet<>();
+        long spacingMillis = computeMaxCheckpointAgeMillis(rule.retentionMillis()) / 2;
+        PointName sampledName = null;
+        for (PointName name : names) {
+            if (sampledName == null
+                    || name.equals(names.getLast())
+                    || Math.abs(name.timeMillis() - sampledName.timeMillis()) >= spacingMillis) {
+                sampledName = name;
+                try {
+                    checkpoints.addAll(listCheckpoints(archive, archive.readPoint(name)));
+                } catch (DamagedArchiveException _) {
+                    // Its checkpoints are deleted once their shards have had a write.
+                }
+            }
+        }
+        return checkpoints;
+    }
+
+    private static Set<CheckpointName> listCheckpoints(ClusterArchive archive, RestorePoint point) {
+        return point.shards().stream()
+                .filter(chain -> chain.checkpoint() != null)
+                .map(chain -> new ChainReader(archive, chain).getCheckpointName())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     /** The record precedes the deletions, for concurrent readers, unless the archive is too full for it. */

@@ -70,7 +70,11 @@ public final class ShardChains {
                 pendingRanges
                         .getOrDefault(ancestorId, List.of())
                         .forEach(range -> addRange(new UploadedRange(
-                                shardId, range.previousSequence(), range.lastSequence(), range.byteCount())));
+                                shardId,
+                                range.previousSequence(),
+                                range.lastSequence(),
+                                range.byteCount(),
+                                range.erasureSequence())));
             }
         }
         shardIds.forEach(shardId -> ShardIds.streamPath(shardId).skip(1).forEach(pendingRanges::remove));
@@ -124,10 +128,12 @@ public final class ShardChains {
         ranges.sort(Comparator.comparingLong(UploadedRange::previousSequence));
         long sequence = cut.skipLostRanges(chain.sequence());
         long segmentBytes = chain.segmentBytes();
+        long erasureSequence = chain.erasureSequence();
         for (UploadedRange range : ranges) {
             if (range.previousSequence() <= sequence && sequence < cut.findKeptSequence(range.lastSequence())) {
                 sequence = cut.skipLostRanges(cut.findKeptSequence(range.lastSequence()));
                 segmentBytes += range.byteCount();
+                erasureSequence = Math.max(erasureSequence, Math.min(range.erasureSequence(), cut.sequence()));
             }
         }
         if (sequence < cut.sequence() || !isPrefixOf(chain, cut)) {
@@ -140,7 +146,8 @@ public final class ShardChains {
                 cut.sequence(),
                 cut.lostRanges(),
                 chain.checkpoint(),
-                segmentBytes);
+                segmentBytes,
+                erasureSequence);
     }
 
     /** A restart skip after the chain's end changes no row. A forced recovery may have replaced earlier writes. */
@@ -173,7 +180,8 @@ public final class ShardChains {
                         chain.sequence(),
                         chain.lostRanges(),
                         uploaded.checkpoint(),
-                        0)
+                        0,
+                        chain.erasureSequence())
                 : chain;
     }
 }

@@ -15,7 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Function;
 
 /** Restores a shard that is damaged on every member, from the readable rows of their quarantines and from their logs. */
 public final class ShardSalvage {
@@ -23,78 +23,110 @@ public final class ShardSalvage {
 
     private ShardSalvage() {}
 
-    /**
-     * Installs the complete store in the first of {@code dataDirectories}, and returns its sequence. Throws, and installs nothing,
-     * if any row may be missing.
-     */
-    public static long salvageShard(int shardId, List<Path> dataDirectories) throws IOException {
+    /** With {@code needsRecovery}, no member has a log, so the store may lack the last writes, and only a forced recovery uses it. */
+    public record Result(long sequence, boolean needsRecovery) {}
+
+    private interface Replay {
+        void continueCopy(ShardStore copy) throws IOException;
+    }
+
+    /** Installs the complete store in the first of {@code dataDirectories}. Throws, and installs nothing, if any row may be missing. */
+    public static Result salvageShard(int shardId, List<Path> dataDirectories) throws IOException {
         List<FileDisk> disks = new ArrayList<>();
         try {
-            List<SalvageSource> sources = new ArrayList<>();
             for (Path directory : dataDirectories) {
                 if (!Files.isDirectory(directory.resolve("live"))) {
                     throw new IOException("path=" + directory + " is not the data directory of a storage node");
                 }
                 disks.add(FileDisk.openDisk(new DiskSettings(directory, DISK_MEMORY_BYTES, "salvage", "")));
-                if (!sources.isEmpty() && SalvageSource.isBlankAfterQuarantine(disks.getLast())) {
-                    continue;
-                }
-                SalvageSource source = SalvageSource.readSource(directory, disks.getLast(), shardId);
-                sources.add(source);
-                if (!source.history().equals(sources.getFirst().history())) {
-                    throw new IOException("dataDirectory=" + directory + " has " + source.history() + ", expected "
-                            + sources.getFirst().history());
-                }
             }
-            SalvageCandidates candidates =
-                    new SalvageCandidates(sources.getFirst().history());
-            for (int index = 0; index < disks.size(); index++) {
-                candidates.addQuarantines(dataDirectories.get(index), disks.get(index));
+            if (disks.stream().allMatch(SalvageSource::isBlankAfterQuarantine)) {
+                return new Result(salvageFromQuarantines(shardId, dataDirectories, disks), true);
             }
-            try {
-                return mergeSources(sources, candidates);
-            } catch (IOException e) {
-                throw new IOException(e.getMessage() + candidates.describeExclusions(), e);
-            }
+            return new Result(salvageFromMembers(shardId, dataDirectories, disks), false);
         } finally {
             disks.forEach(FileDisk::close);
         }
     }
 
-    private static long mergeSources(List<SalvageSource> sources, SalvageCandidates candidates) throws IOException {
-        SalvageSource target = sources.getFirst();
-        try (StoreMerger merger = target.disk().createMerger(candidates.listPaths())) {
-            Map<Path, ShardStore> copiesByPath = openCopies(merger, sources, candidates);
-            List<CommittedLog> logs = sources.stream()
-                    .map(source -> new CommittedLog(source, source.findCommittedSequence(copiesByPath)))
-                    .sorted(Comparator.comparingLong(CommittedLog::lastSequence))
-                    .toList();
-            long sequence = copiesByPath.values().stream()
-                    .mapToLong(ShardStore::getAppliedSequence)
-                    .reduce(logs.getLast().lastSequence(), Math::max);
-            copiesByPath.forEach((path, copy) ->
-                    replayLogs(copy, logs, sequence).ifPresent(problem -> candidates.excludeStore(path, problem)));
+    private static long salvageFromMembers(int shardId, List<Path> directories, List<FileDisk> disks)
+            throws IOException {
+        List<SalvageSource> sources = new ArrayList<>();
+        for (int index = 0; index < disks.size(); index++) {
+            if (index > 0 && SalvageSource.isBlankAfterQuarantine(disks.get(index))) {
+                continue;
+            }
+            SalvageSource source = SalvageSource.readSource(directories.get(index), disks.get(index), shardId);
+            sources.add(source);
+            if (!source.history().equals(sources.getFirst().history())) {
+                throw new IOException("dataDirectory=" + source.directory() + " has " + source.history() + ", expected "
+                        + sources.getFirst().history());
+            }
+        }
+        return mergeQuarantines(
+                directories, disks, sources.stream().map(SalvageSource::state).toList(), copiesByPath -> {
+                    List<CommittedLog> logs = sources.stream()
+                            .map(source -> new CommittedLog(source, source.findCommittedSequence(copiesByPath)))
+                            .sorted(Comparator.comparingLong(CommittedLog::lastSequence))
+                            .toList();
+                    return new ReplayPlan(
+                            logs.getLast().lastSequence(),
+                            copy -> logs.forEach(log -> log.source().replayLog(copy, log.lastSequence())));
+                });
+    }
+
+    private static long salvageFromQuarantines(int shardId, List<Path> directories, List<FileDisk> disks)
+            throws IOException {
+        List<Path> quarantines = new ArrayList<>();
+        for (int index = 0; index < disks.size(); index++) {
+            Path directory = directories.get(index);
+            disks.get(index).listQuarantines().stream()
+                    .filter(quarantine -> quarantine.storeId() == null && !quarantine.hasDifferentContent())
+                    .forEach(quarantine -> quarantines.add(directory.resolve(quarantine.name())));
+        }
+        QuarantinedLogs logs = new QuarantinedLogs(quarantines, shardId);
+        SalvageSource.requireNoStore(
+                directories.getFirst(), disks.getFirst(), logs.state.history().storeId());
+        return mergeQuarantines(directories, disks, List.of(logs.state), _ -> new ReplayPlan(0, logs::replayLogs));
+    }
+
+    /** {@code planner} receives the copies before any replay. */
+    private static long mergeQuarantines(
+            List<Path> directories,
+            List<FileDisk> disks,
+            List<SalvageState> states,
+            Function<Map<Path, ShardStore>, ReplayPlan> planner)
+            throws IOException {
+        SalvageSource.History history = states.getFirst().history();
+        SalvageCandidates candidates = new SalvageCandidates(history);
+        for (int index = 0; index < disks.size(); index++) {
+            candidates.addQuarantines(directories.get(index), disks.get(index));
+        }
+        FileDisk target = disks.getFirst();
+        try (StoreMerger merger = target.createMerger(candidates.listPaths())) {
+            Map<Path, ShardStore> copiesByPath = openCopies(merger, states, candidates);
+            long sequence = continueCopies(copiesByPath, planner.apply(copiesByPath), candidates);
             List<ShardStore> copies = candidates.listPaths().stream()
                     .map(path -> requireNonNull(copiesByPath.get(path)))
                     .toList();
             if (copies.isEmpty()) {
                 throw new IOException("no quarantine can be opened and continued to sequence=" + sequence);
             }
-            target.disk()
-                    .installStore(merger.mergeCopies(copies), target.history().storeId())
-                    .closeStore();
+            target.installStore(merger.mergeCopies(copies), history.storeId()).closeStore();
             return sequence;
+        } catch (IOException e) {
+            throw new IOException(e.getMessage() + candidates.describeExclusions(), e);
         }
     }
 
     private static Map<Path, ShardStore> openCopies(
-            StoreMerger merger, List<SalvageSource> sources, SalvageCandidates candidates) {
+            StoreMerger merger, List<SalvageState> states, SalvageCandidates candidates) {
         Map<Path, ShardStore> copiesByPath = new LinkedHashMap<>();
         for (Path path : candidates.listPaths()) {
             ShardStore copy = merger.findCopy(path).orElse(null);
             if (copy == null) {
                 candidates.excludeStore(path, "it cannot be opened");
-            } else if (sources.stream().anyMatch(source -> source.isSequenceLost(copy.getAppliedSequence()))) {
+            } else if (states.stream().anyMatch(state -> state.isSequenceLost(copy.getAppliedSequence()))) {
                 candidates.excludeStore(
                         path, "a forced recovery may have replaced its sequence=" + copy.getAppliedSequence());
             } else {
@@ -104,17 +136,29 @@ public final class ShardSalvage {
         return copiesByPath;
     }
 
-    /** Returns why {@code copy} has not reached {@code sequence}, if it has not. */
-    private static Optional<String> replayLogs(ShardStore copy, List<CommittedLog> logs, long sequence) {
-        try {
-            logs.forEach(log -> log.source().replayLog(copy, log.lastSequence()));
-            return copy.getAppliedSequence() == sequence
-                    ? Optional.empty()
-                    : Optional.of("no log continues it after sequence=" + copy.getAppliedSequence());
-        } catch (StoreDamageException e) {
-            return Optional.of("it takes no writes: " + e.getMessage());
+    /** Returns the sequence of the result, and excludes the copies that have not reached it. */
+    private static long continueCopies(
+            Map<Path, ShardStore> copiesByPath, ReplayPlan plan, SalvageCandidates candidates) throws IOException {
+        for (Map.Entry<Path, ShardStore> copy : copiesByPath.entrySet()) {
+            try {
+                plan.replay().continueCopy(copy.getValue());
+            } catch (StoreDamageException e) {
+                candidates.excludeStore(copy.getKey(), "it takes no writes: " + e.getMessage());
+            }
         }
+        long sequence = copiesByPath.values().stream()
+                .mapToLong(ShardStore::getAppliedSequence)
+                .reduce(plan.minSequence(), Math::max);
+        for (Path path : candidates.listPaths()) {
+            long appliedSequence = requireNonNull(copiesByPath.get(path)).getAppliedSequence();
+            if (appliedSequence != sequence) {
+                candidates.excludeStore(path, "no log continues it after sequence=" + appliedSequence);
+            }
+        }
+        return sequence;
     }
+
+    private record ReplayPlan(long minSequence, Replay replay) {}
 
     private record CommittedLog(SalvageSource source, long lastSequence) {}
 }

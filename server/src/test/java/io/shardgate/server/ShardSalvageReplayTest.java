@@ -17,7 +17,6 @@ import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.ShardPhase;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,12 +70,23 @@ class ShardSalvageReplayTest {
     }
 
     @Test
-    @ExpectedFailure("lacks the state files of a member")
     void quarantineOfAWholeNodeSufficesWithoutAnIntactMember() throws IOException {
         writeMember("first", STORED_SEQUENCE + 1, List.of());
         quarantineNode("first", CLUSTER_ID);
 
         assertThat(salvageShard("first")).isEqualTo(STORED_SEQUENCE + 1);
+    }
+
+    @Test
+    void quarantinedLogsContinueTheStoreWithoutTheEntryThatALaterTermHasReplaced() throws IOException {
+        writeMember("first", STORED_SEQUENCE, List.of());
+        writeMember("second", STORED_SEQUENCE, List.of());
+        appendWrite("first", 1, "replaced");
+        appendWrite("second", 2, "logged");
+        quarantineNode("first", CLUSTER_ID);
+        quarantineNode("second", CLUSTER_ID);
+
+        assertSalvage(STORED_SEQUENCE + 1, "first", "second");
     }
 
     @Test
@@ -103,7 +113,15 @@ class ShardSalvageReplayTest {
 
     private long salvageShard(String... nodeIds) throws IOException {
         return ShardSalvage.salvageShard(
-                0, Stream.of(nodeIds).map(directory::resolve).toList());
+                        0, Stream.of(nodeIds).map(directory::resolve).toList())
+                .sequence();
+    }
+
+    private void appendWrite(String nodeId, long term, String name) {
+        try (FileDisk disk = openDisk(nodeId)) {
+            byte[] payload = new ShardWrite(0, STORED_SEQUENCE + 1, List.of(createChange(name))).encodePayload();
+            disk.openLog().appendEntries(List.of(new LogEntry(term, payload)));
+        }
     }
 
     private void quarantineStore(String nodeId) {

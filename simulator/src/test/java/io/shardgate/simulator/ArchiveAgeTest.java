@@ -8,12 +8,13 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.runtime.Durations;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long the objects of an archive stay, and how long its newest point needs them. */
 class ArchiveAgeTest {
@@ -25,9 +26,9 @@ class ArchiveAgeTest {
             new ClusterArchive(store, scenario.cluster.fetchStatus().clusterId());
 
     /** Expired objects are deleted at intervals of half this retention. */
-    @Test
-    @ExpectedFailure("the objects with erased bytes after the retention and the next deletion")
-    void erasedValueLeavesTheArchiveWithTheRetention() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasedValueLeavesTheArchiveWithTheRetention(boolean isSplit) {
         String value = new Random(1)
                 .ints(20_000, '!', '~')
                 .mapToObj(Character::toString)
@@ -39,6 +40,9 @@ class ArchiveAgeTest {
                 .filter(name -> store.getObjects().get(name).length > value.length() / 2)
                 .toList();
         assertThat(names).isNotEmpty();
+        if (isSplit) {
+            scenario.cluster.runCommand(new AdminCommand.SplitShard(0), AdminResult.class);
+        }
 
         assertThat(scenario.runCommand("ERASETAG", "ann")).hasToString("1");
         scenario.runForMillis(RETENTION_MILLIS * 3 / 2 + 5_000);
@@ -49,7 +53,6 @@ class ArchiveAgeTest {
     }
 
     @Test
-    @ExpectedFailure("the archive beside a lifecycle rule")
     void newestPointOfAnIdleShardSurvivesALifecycleRuleOfFourRetentions() throws IOException {
         store.addPutListener(name -> scheduleDeletion(name, 4 * RETENTION_MILLIS));
         scenario.submitDeposit();
@@ -65,6 +68,19 @@ class ArchiveAgeTest {
                 .isEmpty();
         assertThat(archive.listPoints().getLast().timeMillis())
                 .isGreaterThan(scenario.router.getWallClockMillis() - RETENTION_MILLIS);
+    }
+
+    @Test
+    void replacedCheckpointsOfAnIdleShardExpire() throws IOException {
+        scenario.submitDeposit();
+        startBackup();
+
+        scenario.runForMillis(10 * RETENTION_MILLIS);
+
+        assertThat(store.getObjects().keySet())
+                .filteredOn(name -> name.endsWith("-index"))
+                .hasSizeBetween(1, 3);
+        assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems()).isEmpty();
     }
 
     private void startBackup() {

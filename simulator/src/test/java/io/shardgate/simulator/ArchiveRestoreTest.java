@@ -9,6 +9,7 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadReply;
+import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.ClockSequences;
@@ -18,6 +19,7 @@ import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
@@ -128,6 +130,33 @@ class ArchiveRestoreTest {
             }
             target.cluster.getHosts().forEach(Host::startProcess);
         }
+        target.cluster.runCommand(command, AdminResult.Done.class);
+        assertRestored("checkpointed", "logged");
+    }
+
+    /** The group has no data that the archive lacks. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void downloadResumesAfterPowerLossesAndALostDiskInOneGroup(long seed) {
+        startTarget(seed, 2);
+        SeededRandom random = target.context.random();
+        target.cluster.getArchive().setFailureProbability(0.05);
+        target.cluster.getAdmin().sendCommand(command, 30 * SECOND, _ -> {});
+        target.runUntilSent(Scenario.hasType(DownloadRequest.class));
+        // The download lasts until these replies arrive.
+        Fault loss = target.network.dropMessages(Scenario.hasType(DownloadReply.class));
+        int diskLossStep = random.nextInt(8);
+        for (int step = 0; step < 8; step++) {
+            target.runForMillis(random.nextInt(600));
+            StorageHost host = random.chooseElement(target.cluster.getGroupHosts(1));
+            if (step == diskLossStep) {
+                host.replaceImage(new DiskImage());
+            } else {
+                host.cutPower();
+            }
+            target.cluster.getHosts().forEach(Host::startProcess);
+        }
+        loss.endFault();
         target.cluster.runCommand(command, AdminResult.Done.class);
         assertRestored("checkpointed", "logged");
     }

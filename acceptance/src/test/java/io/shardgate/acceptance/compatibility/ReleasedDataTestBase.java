@@ -147,8 +147,14 @@ abstract class ReleasedDataTestBase {
     @ValueSource(strings = {"killed-under-load", "move-switching"})
     void restoresBackupAsANewCluster(String fixtureName) throws IOException {
         try (ClusterFixture cluster = openFixture(fixtureName)) {
-            cluster.runCommand("backup", "inspect").assertSuccess();
-            cluster.runCommand("cluster", "up", "--detach", "--restored").assertSuccess();
+            if (format.compareTo(ReleasedFormat.FORMAT_3) < 0) {
+                assertThat(cluster.runCommand("backup", "inspect").stdout()).contains("before release 0.2.0");
+                cluster.runCommand("cluster", "up", "--detach", "--restored", "--allow-incomplete")
+                        .assertSuccess();
+            } else {
+                cluster.runCommand("backup", "inspect").assertSuccess();
+                cluster.runCommand("cluster", "up", "--detach", "--restored").assertSuccess();
+            }
 
             checkRestoredContent(cluster, readExpectedContent(cluster));
         }

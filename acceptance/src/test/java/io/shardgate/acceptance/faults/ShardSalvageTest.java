@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisException;
 
-/** Each of the three members has a damaged block in its store of the only shard. */
+/** Each of the three members has a damaged block in its store or its log. */
 class ShardSalvageTest {
     private static final List<String> MEMBER_IDS = List.of("storage-0-0", "storage-0-1", "storage-0-2");
     private static final int PLAYER_COUNT = 1_000;
@@ -69,6 +69,45 @@ class ShardSalvageTest {
 
             cluster.startAllNodes();
             assertPlayers(jedis);
+        }
+    }
+
+    @Test
+    void forcedRecoveryKeepsEveryWriteThatAnyOfThreeDamagedLogsHas() throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 2);
+                Jedis jedis = cluster.connectJedis(0)) {
+            for (int index = 0; index < PLAYER_COUNT; index++) {
+                String key = "player-" + index;
+                String save = createSave(index);
+                retryWrite(() -> jedis.hset(key, "save", save));
+                MEMBER_IDS.forEach(nodeId -> retryWrite(() -> jedis.hset(key, nodeId, "1")));
+            }
+            List<DataDirectory> directories = MEMBER_IDS.stream()
+                    .map(nodeId -> DataDirectory.findDirectory(cluster, nodeId))
+                    .toList();
+            MEMBER_IDS.forEach(cluster::killNode);
+            for (int index = 0; index < directories.size(); index++) {
+                DataDirectory.flipBits(
+                        directories.get(index).listFiles("live/log/*.log").getFirst(), 20_000 * (index + 1), 1);
+            }
+            MEMBER_IDS.forEach(cluster::startNode);
+            await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                    .untilAsserted(() -> cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
+                            .assertFailure("--abandon-shard"));
+            MEMBER_IDS.forEach(cluster::killNode);
+
+            Object[] paths = directories.stream().map(DataDirectory::path).toArray();
+            runSalvage(0, paths).assertSuccess();
+            assertThat(runSalvage(1, paths).assertSuccess().stdout()).contains("group recover");
+            MEMBER_IDS.forEach(cluster::startNode);
+            await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                    .untilAsserted(() -> cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
+                            .assertSuccess());
+
+            cluster.waitUntilHealthy();
+            await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                    .ignoreExceptionsInstanceOf(JedisException.class)
+                    .untilAsserted(() -> assertPlayers(jedis));
         }
     }
 

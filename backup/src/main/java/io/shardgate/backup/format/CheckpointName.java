@@ -7,7 +7,10 @@ public record CheckpointName(int shardId, long sequence, long checkpointId) {
     }
 
     String formatPath(String suffix) {
-        return formatDirectory(shardId) + "/" + ClusterArchive.formatNumber(sequence) + "-"
-                + Long.toHexString(checkpointId) + "-" + suffix;
+        return formatDirectory(shardId) + "/" + formatPrefix() + suffix;
+    }
+
+    String formatPrefix() {
+        return ClusterArchive.formatNumber(sequence) + "-" + Long.toHexString(checkpointId) + "-";
     }
 }

@@ -53,6 +53,12 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         return archive;
     }
 
+    /** Writes the marker again if it exists, because a bucket's lifecycle rule deletes objects by their age. */
+    public void renewMarker() throws IOException {
+        requireMarker("the archive");
+        store.putObject(formatMarkerName(clusterId), ENVELOPE.encodeContent(new byte[0]));
+    }
+
     /** Creates the cluster's directory. No write does, so that a write to an empty mount point fails. */
     public void createDirectory() throws IOException {
         store.createDirectory(Long.toHexString(clusterId));
@@ -175,6 +181,14 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     public void deleteShardObjectsBefore(int shardId, long firstSequence) throws IOException {
         deleteObjectsBefore(CheckpointName.formatDirectory(shardId), firstSequence);
         deleteObjectsBefore(SegmentName.formatDirectory(shardId), firstSequence + 1);
+    }
+
+    public void deleteCheckpoint(CheckpointName name) throws IOException {
+        String directory = formatName(CheckpointName.formatDirectory(name.shardId()));
+        String prefix = name.formatPrefix();
+        for (String objectName : store.listObjects(directory, prefix, prefix + ABOVE_ALL_NAMES)) {
+            store.deleteObject(directory + "/" + objectName);
+        }
     }
 
     public IOException createMissingException(String path) {

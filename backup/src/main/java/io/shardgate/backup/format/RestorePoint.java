@@ -69,6 +69,7 @@ public record RestorePoint(
      *
      * @param checkpoint the rows at {@code firstSequence}; absent until they are uploaded
      * @param segmentBytes about the size of those writes
+     * @param erasureSequence the last write that has removed rows which must leave the archive too, or 0
      */
     public record ShardChain(
             @Tag(1) int shardId,
@@ -76,7 +77,18 @@ public record RestorePoint(
             @Tag(3) long sequence,
             @Tag(4) List<SequenceRange> lostRanges,
             @Tag(5) @Nullable ArchivedCheckpoint checkpoint,
-            @Tag(6) long segmentBytes) {
+            @Tag(6) long segmentBytes,
+            @Tag(640) long erasureSequence) {
+        public ShardChain(
+                int shardId,
+                long firstSequence,
+                long sequence,
+                List<SequenceRange> lostRanges,
+                @Nullable ArchivedCheckpoint checkpoint,
+                long segmentBytes) {
+            this(shardId, firstSequence, sequence, lostRanges, checkpoint, segmentBytes, 0);
+        }
+
         /** Returns this chain as the start of that of a descendant. */
         public ShardChain passToDescendant(int descendantId) {
             return new ShardChain(
@@ -95,7 +107,8 @@ public record RestorePoint(
                                             - ShardIds.getDepth(shardId),
                                     checkpoint.differenceIndex(),
                                     checkpoint.isSuspect()),
-                    segmentBytes);
+                    segmentBytes,
+                    erasureSequence);
         }
 
         public boolean hasSuspectCheckpoint() {
@@ -114,7 +127,7 @@ public record RestorePoint(
                     checkpoint.ancestorLevel(),
                     checkpoint.differenceIndex(),
                     true);
-            return new ShardChain(shardId, firstSequence, sequence, lostRanges, suspect, segmentBytes);
+            return new ShardChain(shardId, firstSequence, sequence, lostRanges, suspect, segmentBytes, erasureSequence);
         }
 
         /** Returns {@code otherSequence} if it is in this history, and otherwise the last sequence before it that is. */

@@ -49,9 +49,12 @@ public final class NodeCommand {
                     List<Path> dataDirectories,
             @Mixin Output output)
             throws IOException {
-        long sequence = ShardSalvage.salvageShard(shardId, dataDirectories);
-        output.printSummary("Salvaged shard " + shardId + " at sequence " + sequence + " into "
-                + dataDirectories.getFirst() + "; start its node");
+        ShardSalvage.Result result = ShardSalvage.salvageShard(shardId, dataDirectories);
+        output.printSummary("Salvaged shard " + shardId + " at sequence " + result.sequence() + " into "
+                + dataDirectories.getFirst()
+                + (result.needsRecovery()
+                        ? ". It may lack the last writes. Salvage the group's other shards, start its nodes, and run 'group recover'"
+                        : "; start its node"));
     }
 
     @Command(name = "check-stop", description = "Exit with 0 if stopping the node is safe now.")

@@ -2,6 +2,7 @@ package io.shardgate.coordinator.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.backup.Retention;
 import io.shardgate.backup.ShardChains;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
@@ -22,7 +23,8 @@ import java.util.stream.Stream;
 
 /** Runs at most one checkpoint upload in each group, first for the shards that have none or a suspect one. */
 final class CheckpointScheduler {
-    private static final long MAX_AGE_MILLIS = 24 * 3_600_000L;
+    /** The uploads for the erasures of one shard take at most this fraction of the time, like the purges of its store. */
+    private static final int ERASURE_DUTY_DIVISOR = 10;
 
     /** Keeps a small, busy shard from being uploaded in every round. */
     private static final int MIN_AGE_INTERVAL_COUNT = 30;
@@ -103,10 +105,16 @@ final class CheckpointScheduler {
         }
         ArchivedCheckpoint checkpoint = requireNonNull(chain.checkpoint());
         long ageMillis = Math.abs(context.coordinator.getWallClockMillis() - checkpoint.timeMillis());
-        boolean isLogLarger = chain.segmentBytes() > checkpoint.byteCount()
-                && ageMillis > MIN_AGE_INTERVAL_COUNT * context.settings.intervalMillis();
+        long uploadMillis = checkpoint.byteCount() * 1_000 / context.settings.checkpointBytesPerSecond();
+        if (chain.erasureSequence() > chain.firstSequence() && ageMillis >= ERASURE_DUTY_DIVISOR * uploadMillis) {
+            return true;
+        }
+        boolean hasMinAge = ageMillis > MIN_AGE_INTERVAL_COUNT * context.settings.intervalMillis();
+        boolean hasMaxAge = ageMillis > Retention.computeMaxCheckpointAgeMillis(context.settings.retentionMillis());
+        // A bucket's lifecycle rule deletes by age, also the checkpoint of a shard without writes.
         return chain.sequence() > chain.firstSequence()
-                && (isLogLarger || ageMillis > Math.min(MAX_AGE_MILLIS, context.settings.retentionMillis()));
+                ? hasMaxAge || (hasMinAge && chain.segmentBytes() > checkpoint.byteCount())
+                : hasMaxAge && hasMinAge;
     }
 
     private void handleEnd(Group group, int shardId, long differenceIndex, UploadReply reply) {

@@ -265,8 +265,15 @@ final class PointCatalog {
     }
 
     private void expirePoints() {
+        boolean isWriter = hasOwnRestorePoint;
         context.callArchive(
-                archive -> Retention.deleteExpiredObjects(archive, context.settings),
+                archive -> {
+                    List<PointName> keptNames = Retention.deleteExpiredObjects(archive, context.settings);
+                    if (isWriter) {
+                        archive.renewMarker();
+                    }
+                    return keptNames;
+                },
                 names -> {
                     names.stream()
                             .filter(PointName::isConsistent)

@@ -133,12 +133,21 @@ public sealed interface BackupMessage extends Message {
         LOG_MISSING
     }
 
-    /** Consecutive writes after {@code previousSequence} that the archive holds. Both sequences of a checkpoint are equal. */
+    /**
+     * Consecutive writes after {@code previousSequence} that the archive holds. Both sequences of a checkpoint are equal.
+     *
+     * @param erasureSequence the shard's last write in this upload that has removed rows which must leave the archive too, or 0
+     */
     record UploadedRange(
             @Tag(1) int shardId,
             @Tag(2) long previousSequence,
             @Tag(3) long lastSequence,
-            @Tag(4) long byteCount) {}
+            @Tag(4) long byteCount,
+            @Tag(640) long erasureSequence) {
+        public UploadedRange(int shardId, long previousSequence, long lastSequence, long byteCount) {
+            this(shardId, previousSequence, lastSequence, byteCount, 0);
+        }
+    }
 
     /** A restore has replaced these clusters, none of which has committed a write. Their nodes and routers start again without state. */
     @Tag(value = 486, level = 4)

@@ -14,14 +14,18 @@ import java.util.List;
 public record LogRange(long firstIndex, long lastIndex, boolean hasBlockBackups) {
     /** Changes no file. Throws a CorruptionException for each log that a start refuses. */
     public static LogRange inspectDirectory(Path directory) throws IOException {
-        List<Path> paths = DurableFiles.isPresent(directory) ? DurableFiles.listDirectory(directory) : List.of();
-        LogIndex index = LogRecovery.inspectLog(paths.stream()
-                .filter(path -> path.toString().endsWith(SegmentPool.SEGMENT_SUFFIX))
-                .toList());
+        LogIndex index = LogRecovery.inspectLog(listSegmentPaths(directory));
         Path backupFile = directory.resolve(BlockBackups.FILE_NAME);
         return new LogRange(
                 index.getFirstIndex(),
                 index.getLastIndex(),
-                paths.contains(backupFile) && Files.size(backupFile) == BlockBackups.FILE_BYTES);
+                DurableFiles.isPresent(backupFile) && Files.size(backupFile) == BlockBackups.FILE_BYTES);
+    }
+
+    static List<Path> listSegmentPaths(Path directory) throws IOException {
+        List<Path> paths = DurableFiles.isPresent(directory) ? DurableFiles.listDirectory(directory) : List.of();
+        return paths.stream()
+                .filter(path -> path.toString().endsWith(SegmentPool.SEGMENT_SUFFIX))
+                .toList();
     }
 }

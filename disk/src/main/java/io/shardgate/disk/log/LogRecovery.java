@@ -140,8 +140,7 @@ final class LogRecovery {
      * Returns the segments with a valid header, and adds the other files to {@code invalidPaths}. The headers determine
      * the order, because format 1 wrote file names with the digits of the default locale.
      */
-    private static List<Segment> readHeaders(SegmentIo io, List<Path> paths, List<Path> invalidPaths)
-            throws IOException {
+    static List<Segment> readHeaders(SegmentIo io, List<Path> paths, List<Path> invalidPaths) throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (Path path : paths) {
             try (SegmentReader reader = new SegmentReader(io, path, DirectIo.BLOCK_BYTES)) {

@@ -7,6 +7,7 @@ import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
 import io.shardgate.core.message.BackupMessage.UploadedRange;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.RecoveryPoint;
 import io.shardgate.storage.log.LogCursor;
@@ -30,6 +31,7 @@ final class LogUpload extends Upload {
         final long previousSequence;
         final List<ArchivedWrite> writes = new ArrayList<>();
         long byteCount;
+        long erasureSequence;
 
         Segment(int shardId, long previousSequence) {
             this.shardId = shardId;
@@ -39,6 +41,17 @@ final class LogUpload extends Upload {
         long getLastSequence() {
             return writes.getLast().sequence();
         }
+
+        /** A trim removes the rows of a sibling, which does not tell this shard of their erasure. */
+        void findErasure() {
+            for (ArchivedWrite write : writes) {
+                if (ShardWrite.decodePayload(write.payload()).changes().stream()
+                        .map(change -> change.key()[0])
+                        .anyMatch(table -> table == RowTables.PURGE_REQUEST || table == RowTables.TRIM_PROGRESS)) {
+                    erasureSequence = write.sequence();
+                }
+            }
+        }
     }
 
     private final LogCursor cursor;
@@ -47,6 +60,7 @@ final class LogUpload extends Upload {
     private final Map<Integer, Segment> openSegments = new HashMap<>();
     private final List<UploadedRange> ranges = new ArrayList<>();
     private final Map<Integer, Integer> lastRangeIndexes = new HashMap<>();
+    private final Map<Integer, Long> erasureSequences = new HashMap<>();
     private long nextIndex;
     private long batchBytes;
     private int runningWriteCount;
@@ -131,13 +145,27 @@ final class LogUpload extends Upload {
             Segment segment = unwrittenSegments.remove();
             SegmentName name = new SegmentName(segment.shardId, segment.previousSequence, segment.getLastSequence());
             runningWriteCount++;
-            writeObject(archive -> archive.writeSegment(name, segment.writes), segment.byteCount, () -> {
-                runningWriteCount--;
-                writeSegments();
-            });
+            writeObject(
+                    archive -> {
+                        segment.findErasure();
+                        archive.writeSegment(name, segment.writes);
+                    },
+                    segment.byteCount,
+                    () -> {
+                        erasureSequences.merge(segment.shardId, segment.erasureSequence, Math::max);
+                        runningWriteCount--;
+                        writeSegments();
+                    });
         }
         if (runningWriteCount == 0 && nextIndex > lastIndex) {
-            completeUpload(ranges);
+            completeUpload(ranges.stream()
+                    .map(range -> new UploadedRange(
+                            range.shardId(),
+                            range.previousSequence(),
+                            range.lastSequence(),
+                            range.byteCount(),
+                            erasureSequences.getOrDefault(range.shardId(), 0L)))
+                    .toList());
         } else if (runningWriteCount == 0) {
             readContent();
         }
