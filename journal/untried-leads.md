@@ -12,14 +12,8 @@ Independent model testers and fixers noted these from reading the code. None has
 | Trades | A read-only `TXN` whose locks are refused repeats its optimistic attempt without a limit. |
 | Router | The callback of a spilled reply may run after its connection has moved to another event loop. Spills and half-closes were not tried with NIO. |
 | Router | Input that arrives after a `TIMEOUT` runs once that write is resolved, although P6 names only `NOSPACE` and `CLUSTERDOWN`. |
-| Backup | A copy with the same backup ID may add inconsistent points while its written groups do not answer. `import --follow` may print its cutover steps before it fails for a forced recovery. |
-| Backup | A player's restore ignores a suspect checkpoint, so it may write an outvoted store's rows. A scrub's difference is lost to the backup if the shard moves before the next point. |
-| Backup | `backup stop` just after a loss of the metadata says that no backup runs, and the backup then resumes. |
 | Backup | `laterTrades` of a trade with three sides names only the home's key for a participant (seen once). |
 | Backup | After forced recoveries, a replay of the feed differed in 303 of 700 keys beside reported gaps (seen once, with 0.3.0). |
-| Backup | With one damaged copy of three, `backup inspect` says that the backup is complete, and does not mention the damage (seen). |
-| Import | After a failed import, imported keys keep their deferred deadlines, and the error does not say so (seen once). |
-| Import | A killed import's writes in transit are not cancelled if its repetition runs on another host. |
 | Disks | Coordinators that move to other hosts with their addresses, and then return to their former hosts, find intact continuity records there. |
 
 These arguments that no fix exists await an independent attempt to refute them: [the pipeline at `SIGTERM`](bugs/sigterm-cuts-arriving-pipeline.md), and the two limits in `docs/promises.md`

@@ -279,12 +279,16 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`backup start` failed on a server that creates buckets at the first write](backup-start-needed-a-bucket.md)
 - [A short unmount made every later restore point unrestorable](checkpoint-written-to-unmounted-directory.md)
 - [A copy of a cluster wrote into the original's archive](cluster-copy-writes-into-archive.md)
+- [A clock that was always wrong misdated the points of 0.3.0](constant-clock-error-in-an-old-archive.md)
 - [A primary without a link to the coordinators stopped the backup](cut-off-primary-stops-backup.md)
+- [An erased player's data stayed in the archive beyond the retention](erased-data-outlasted-the-retention.md)
 - [An export gave a value the deadline of another write](export-mixes-value-and-deadline.md)
+- [A failed import did not say that its keys do not expire](failed-import-hid-deferred-deadlines.md)
 - [The feed repeated request IDs in an erasure, and lacked those of some trades](feed-had-wrong-request-ids.md)
 - [The feed misjudged an archive that was absent or replaced](feed-misjudged-an-absent-archive.md)
 - [The feed omitted a deletion from a hash of release 0.1.0](feed-omitted-a-field-deletion.md)
 - [The feed had no event for lost writes that were never archived](feed-omitted-unarchived-losses.md)
+- [After a split, the feed reported kept writes as lost](feed-reported-kept-writes-as-lost.md)
 - [A shorter retention could not free a full archive](full-archive-cannot-expire.md)
 - [An import ignored what followed a gzip member](gzip-trailing-data.md)
 - [After an archive had hung, a backup to another URL stalled too](hung-archive-blocks-next-backup.md)
@@ -298,6 +302,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A directory from after the backup undid writes of the restored cluster](later-directories-after-restore.md)
 - [Empty coordinators gave shards to a group from after a restored backup](later-group-after-rebuild.md)
 - [Leftover directories formed the original cluster during a restore](leftover-directories-before-restore.md)
+- [A bucket's lifecycle rule deleted objects of the newest points](lifecycle-rule-deleted-needed-objects.md)
 - [A bucket with an Object Lock retention refused the backup](locked-bucket-refuses-backup.md)
 - [A `lost` event did not name the writes from before a split](lost-event-omitted-a-split-parent.md)
 - [A migration's source accepted writes after the import had ended](migration-fence-was-assumed.md)
@@ -319,18 +324,22 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A restore reused key versions and accepted the tokens of lost writes](restore-reuses-sequences.md)
 - [A restore silently continued from a former owner's copy](restore-takes-outdated-copy.md)
 - [A declared restore took a store from a removed later group](restore-takes-store-of-later-group.md)
+- [A restore with a clock behind the archive could reuse key versions](restore-with-a-clock-behind-the-archive.md)
 - [A restore of copied directories ended the backup silently](restored-copies-have-no-backup.md)
 - [A resumed feed skipped writes if two points had one number](resumed-feed-skipped-writes.md)
 - [An import or export resumed although the cluster had changed](resumed-transfer-of-changed-cluster.md)
 - [`backup restore` returned before the routers knew of the restore](router-unaware-after-restore.md)
+- [No command recovered the stores of three quarantined nodes](salvage-of-three-quarantined-nodes.md)
 - [A coordinator's slow clock made a restore include later writes](slow-coordinator-clock-misdated-points.md)
 - [Over HTTPS, an upload that the server stopped reading had no timeout](stalled-tls-upload-never-ends.md)
+- [`backup stop` did nothing just after the loss of the metadata](stop-before-the-members-report.md)
 - [A copy with a truncated log counted as complete](truncated-log-copy.md)
 - [A truncated S3 listing made an old point the latest](truncated-s3-listing.md)
 - [One unrestored directory undid the writes of another group](unconfirmed-term-repairs-metadata.md)
 - [An undeclared restore at format level 2 reused key versions](undeclared-restore-at-level-2.md)
 - [A restore without `cluster restore` reused key versions](undeclared-restore.md)
 - [An undone copy with a higher skip displaced the restored owner](undone-history-with-later-skip.md)
+- [Checks of a backup passed without evidence of its end](unproven-ends-of-backups.md)
 - [`backup verify` called an archive intact that had vanished during the check](verify-passes-unmounted-archive.md)
 - [`backup verify` checked one child of a split](verify-skips-split-child.md)
 - [A watch across a restore](watch-across-restore.md)

@@ -10,9 +10,11 @@ the checkpoint is suspect: it is replaced first, no point is a restore point mea
 `differenceIndex` was not enough, because the next equal scrub resets it, which may precede the next point. Dropping the checkpoint was rejected: during a
 dispute, not even `--allow-inconsistent` could then restore the other shards.
 
-**What remains.** A restore of an earlier point is not refused. The index stays in the shard's group, so it is lost if the shard moves before the next point.
+**Second fix.** A restore still used those points, and a difference was lost if the backup was stopped or the shard left its group before the next point. A group now keeps the index for its
+former shards, and each point lists every known difference. The restore of a cluster or a player compares its point with the newest one, and refuses without `--allow-suspect-point`.
+Refusing only the points of the suspect checkpoint was rejected: the store may have been wrong at earlier checkpoints too.
 
 **Cost.** Each difference uploads the shard again, even if the checkpoint was of a correct store, and the backup is late until then, or until a dispute
-ends. `backup verify` fails until the earlier points expire. Optional fields in a cut, an upload, a checkpoint and the group's state.
+ends. `backup verify` fails, and their restore needs the option, until the earlier points expire. Optional fields in a cut, an upload, a point and the group's state.
 
-**Test.** `ScrubbedBackupTest`.
+**Tests.** `ScrubbedBackupTest`, `OutvotedPointRestoreTest` and `TagHistoryTest.keysFromBeforeAScrubsDifferenceAreSuspect`.

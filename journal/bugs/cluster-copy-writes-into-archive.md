@@ -15,18 +15,19 @@ A second tester showed that this check missed two cases, in which the copy added
 - The original had run `backup stop` and `backup start`, so its points had another `backupId`. The check now covers such a point if its settings version is above
   the cluster's, and then waits until every group answers. The two commands raise the cluster's version above the point's, so they still end the refusal.
 
-**What remains.** A copy that writes first, while the original is stopped or idle, becomes the archive's writer, and the original is the one that stops and reports.
-The copy's points stay restorable. The archive gets the same input if the original itself had run and its directories were then copied back, and in
-that case those points are the only copy of acknowledged writes.
+**Second fix.** A copy could still become the archive's writer: if it wrote first, had a forced recovery (shown by a third tester), or restarted the backup. The original then stopped, but a
+restore returned the copy's data. No rule can choose between the two, because the archive gets the same input if the original runs and its directories are then copied back.
+The cluster that stops now finds the first point with writes that it lacks, and records a conflict. Each restore refuses those points, `backup verify` names them, and the other cluster
+reports them in `status`. The first point after `backup stop` and `backup start` resolves the conflict, and keeps only the points that are foreign to that cluster.
 
-A copy can also add points in these cases:
+- Only a consistent cut records a conflict, because any other may be that of a deposed primary.
+- Letting `backup stop` withdraw the record was rejected: in the original, it would hide the copy's points again.
+- The settings now have the version at which their `backupId` began, so a copy that changes an option is still compared with the newer backup.
 
-- It runs `backup stop` and `backup start`, which is how an operator declares a cluster the archive's writer.
-- It changes an option with `backup start` after the original has restarted its backup. The settings do not record the version at which their `backupId` began; see the test below.
-- By the code, not run: the groups whose writes it lacks do not answer yet, and the `backupId` is the same. It adds inconsistent points until they answer. A point of 0.3.0 has no
-  settings version, so one with another `backupId` is not compared.
+**What remains.** Until the original has run again and has had a consistent cut, nothing shows that the points are a copy's. The input is that of a cluster which was moved to other hosts, and whose
+points must be restored. A copy whose written groups do not answer also adds inconsistent points, exactly as the original would with those groups down.
 
-**Cost.** After directories were copied back without a restore, the backup needs `backup stop` and `backup start`. No point is written while no group answers.
+**Cost.** After directories were copied back without a restore, or a copy has run, the backup needs `backup stop` and `backup start`. A started backup adds its first point to an existing archive only
+when every group answers. One listing every 30 s.
 
-**Tests.** `CopiedClusterBackupTest`, and `BackupContinuityTest.backupStopsBehindANewPointOfAnotherCopy`. In the first,
-`copyThatChangesAnOptionIsRefusedAfterTheOriginalHasRestartedItsBackup` is expected to fail.
+**Tests.** `CopiedClusterBackupTest`, `FirstWritingCopyTest`, `BackupContinuityTest.backupStopsBehindANewPointOfAnotherCopy` and `ArchiveRestoreCommandTest`.

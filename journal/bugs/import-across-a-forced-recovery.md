@@ -9,6 +9,8 @@
 **Fix.** `RecoveryDetector` reads each shard's sequence before the first write. Before each saved position and at the end, it sends that sequence as a folded token entry, which the shard and its
 descendants refuse after any later forced recovery. The import then fails. Keeping only the latest token of each shard was rejected: a write after the recovery would hide the lost ones.
 
-**Cost.** An import needs every shard at its start and its end, also if it writes to few. A forced recovery that lost nothing fails it too. An export has no such check.
+**Cost.** An import needs every shard at its start and its end, also if it writes to few. A forced recovery that lost nothing fails it too.
 
-**Test.** `TransferFaultTest.importFailsIfAShardRefusesItsInitialSequence`, in which a proxy gives the refusal.
+An export, which may have read the lost writes, has the same check and cost. `--follow` prints the steps of the switch only after it.
+
+**Test.** `TransferFaultTest.importFailsIfAShardRefusesItsInitialSequence`, `exportFailsIfAShardRefusesItsInitialSequence` and `followPrintsNoCutoverStepAfterAForcedRecovery`, in which a proxy gives the refusal.

@@ -9,8 +9,8 @@ writes that began up to 29 ms after that time.
 
 **Fix.** If the last point before the time is not consistent, they begin at the point before it, whose cut had ended by then (`PointName.findLastCutBy`). Each write's own time decides the rest.
 
-**What remains.** A write without a time, as below format level 5, still counts as no later than its point. The error is the delay of the cut's request, at most the pass's timeout of 1 s.
+A write without a time, as below format level 5, counts as no later than the next point, whose round began after this cut had ended. For the archive's last point, the bound is the pass's timeout of 1 s.
 
-**Cost.** The commands read one more point. A player's restore refuses a time just after such a point if the preceding one has expired, or lacks the shard's checkpoint.
+**Cost.** The commands read one more point. A player's restore refuses a time just after such a point if the preceding one has expired, or lacks the shard's checkpoint, or if the tag has a write without a time in it.
 
-**Tests.** `TagHistoryTest.writeInAnInconsistentPointIsDecidedByItsOwnTime`. `writeWithoutATimeInAnInconsistentPointIsUndecidedJustAfterThatPoint` is expected to fail.
+**Tests.** `TagHistoryTest.writeInAnInconsistentPointIsDecidedByItsOwnTime` and `writeWithoutATimeInAnInconsistentPointIsUndecidedJustAfterThatPoint`.

@@ -14,3 +14,5 @@ Keeping the IDs for the repetition is unsafe: if the first part of a hash is ref
 **Cost.** Each batch syncs one small file and its directory, and each reply has a token. On a shared host, 100,000 small keys took 4.0, 3.3 and 4.0 s, alternating with 3.7, 3.0 and 3.5 s of release 0.3.0.
 
 **Test.** `TransferFaultTest.abandonedWriteHasNoEffectAfterItsRepetition`, `writeOfAKilledImportHasNoEffectAfterTheNextImport` and `repeatedFirstPartOfAHashIsFollowedByItsOtherParts`.
+
+**Limit.** The request IDs of a killed import are on its host, so a repetition on another host cannot cancel them. That is the [limit](../../docs/promises.md#limits) of every write without a reply, and the manual says to use the same host.

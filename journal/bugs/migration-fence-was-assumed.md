@@ -6,12 +6,12 @@
 
 **Cause.** The import took the value of `min-replicas-to-write` as proof. Before Redis 7.0 it does not apply to scripts, and `CONFIG SET` lasts only until a restart.
 
-**Fix.** `SourceFence` checks on the reading connection, before and after the last copy, that the server refuses the deletion of a random key. If a server before 7.0 has run or cached a script, `ACL LIST` must
-deny scripts to every user. The manual demands that of every such server; the command does not, so that a game without scripts migrates as before.
+**Fix.** `SourceFence` checks on the reading connection, before and after the last copy, that the server refuses the deletion of a random key. Before 7.0, it then denies every user's scripts, and checks `ACL LIST`.
+At its end, it saves both with `CONFIG REWRITE` and `ACL SAVE`. The first version left those steps to the operator, and checked the scripts only of a server that had run one.
 
-The import has ended by the time of a restart, so that part is a fix of the procedure. It now saves the setting, sets it on the replicas too, and ends with a check of the `run_id` that the import prints.
-The import does not run `CONFIG REWRITE` itself, because many servers have no writable file, and it changes nothing else on its source.
+**What remains.** A server without a writable configuration file answers alike whether or not the operator has put the setting in its start options, and a replica may be disconnected or unreachable from the
+importing host. The import has ended by the time of a restart or a failover. It says so if it cannot save the fence, and the procedure ends with a check of the `run_id` that it prints.
 
-**Cost.** Further steps in the procedure.
+**Cost.** Further steps in the procedure. The import changes the source's configuration file, and on Redis 6 its users.
 
 **Test.** `TransferFaultTest.followOfRedis6EndsOnlyIfScriptsAreDenied`, `followFailsIfTheSourceIgnoresItsFence` and `lastStepsOfACutoverKeepTheFenceAndRevealARestart`; `SourceFenceTest`.

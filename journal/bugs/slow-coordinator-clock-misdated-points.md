@@ -12,6 +12,6 @@ the command refuses, and names the two points. The exact time of a point selects
 Two proposals were not built. Stopping at the first point after T hides every later point behind one that a fast clock has dated. Never dating a point before its predecessor spreads that time to all later ones,
 and still misdates the first point of a slow clock.
 
-**Cost.** Two optional fields in `CutReply`. A wrong clock of a 0.3.0 coordinator that never made the times go back stays unnoticed.
+**Cost.** Two optional fields in `CutReply`. A wrong clock that never made the times go back needs [another check](constant-clock-error-in-an-old-archive.md).
 
 **Tests.** `ArchivedTimeTest.pointHasTheTimeOfItsCut` and `TagHistoryTest.timeThatAWrongClockHasMadeAmbiguousIsRefused`.

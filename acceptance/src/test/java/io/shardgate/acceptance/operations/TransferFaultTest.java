@@ -196,6 +196,27 @@ class TransferFaultTest {
     }
 
     @Test
+    void importAndExportContinueAfterAPrimaryAndTheRouterAreKilled() throws IOException {
+        writeKeys(source, "1");
+        Path file = directory.resolve("output");
+
+        try (CommandProxy proxy = createKillingProxy("SET", KEY_COUNT / 2)) {
+            runTransfer(proxy.getPort(), "import", formatUrl(valkey.getPort())).assertSuccess();
+        }
+        try (CommandProxy proxy = createKillingProxy("SCAN", 2)) {
+            runTransfer(proxy.getPort(), "export", file).assertSuccess();
+        }
+
+        cluster.waitUntilHealthy();
+        jedis.close();
+        jedis = cluster.connectJedis(0);
+        assertThat(Files.readAllLines(file))
+                .containsExactlyInAnyOrderElementsOf(listKeyNames()
+                        .map(key -> "{\"key\":\"" + key + "\",\"type\":\"string\",\"value\":\"1\"}")
+                        .toList());
+    }
+
+    @Test
     void exportFailsIfAShardRefusesItsInitialSequence() throws IOException {
         jedis.set("gold", "1");
         Path file = directory.resolve("output");
@@ -410,6 +431,20 @@ class TransferFaultTest {
             return isRecovered.get() && arguments.getFirst().equals("SESSION") && !arguments.contains("NEW")
                     ? "-BADTOKEN the token is ahead of the shard\r\n"
                     : null;
+        });
+    }
+
+    /** Kills and starts the primary and the router before the {@code commandCount}th {@code commandName}. */
+    private static CommandProxy createKillingProxy(String commandName, int commandCount) throws IOException {
+        cluster.waitUntilHealthy();
+        List<String> nodeIds = List.of(cluster.getMemberId(0, "primary"), "router-0");
+        AtomicInteger seenCount = new AtomicInteger();
+        return new CommandProxy(() -> routerPort, arguments -> {
+            if (arguments.contains(commandName) && seenCount.incrementAndGet() == commandCount) {
+                nodeIds.forEach(cluster::killNode);
+                nodeIds.forEach(cluster::startNode);
+            }
+            return null;
         });
     }
 

@@ -1,0 +1,11 @@
+# A restore with a clock behind the archive could reuse key versions
+
+**Found by** a model's audit of the journal.
+
+**Cause.** A restored shard skips to a sequence from the coordinator's clock. A slow clock gives one that the archived cluster may have used after the restored point.
+
+**Fix.** If the clock precedes the archive's newest point, the sequence is raised beyond that point's time. A refusal was rejected, because one point that a fast clock has dated would block every restore.
+
+**Cost.** An optional field in the command. A slow clock that is later than the newest point stays a [limit](../../docs/promises.md#limits).
+
+**Test.** `ArchiveRestoreTest.clockBehindTheArchiveReusesNoKeyVersionOfTheArchivedCluster`.
