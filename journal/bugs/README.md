@@ -289,6 +289,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The feed omitted a deletion from a hash of release 0.1.0](feed-omitted-a-field-deletion.md)
 - [The feed had no event for lost writes that were never archived](feed-omitted-unarchived-losses.md)
 - [After a split, the feed reported kept writes as lost](feed-reported-kept-writes-as-lost.md)
+- [After a copy had written into the archive, the feed omitted the original's new writes](feed-was-silent-after-a-copy.md)
 - [A shorter retention could not free a full archive](full-archive-cannot-expire.md)
 - [An import ignored what followed a gzip member](gzip-trailing-data.md)
 - [After an archive had hung, a backup to another URL stalled too](hung-archive-blocks-next-backup.md)

@@ -8,6 +8,8 @@
 
 **Fix.** Only records with the entry's sequence count. A home that has committed is printed, with empty `changes` if it has none.
 
+A second tester still saw the earlier IDs in half of the erasures of a busy shard. An erasure that is rebased to a later sequence gave that to every record; it now changes only its own.
+
 **Cost.** A consumer must accept empty `changes`.
 
-**Tests.** `HistoryReaderTest.erasureHasOnlyItsOwnRequestId` and `homeThatChangesNoKeyHasTheRequestId`.
+**Tests.** `HistoryReaderTest.erasureHasOnlyItsOwnRequestId`, `rebasedErasureHasOnlyItsOwnRequestId` and `homeThatChangesNoKeyHasTheRequestId`.

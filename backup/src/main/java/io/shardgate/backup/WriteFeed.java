@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an archive's writes point by point, and each shard's in order. It announces every range that it cannot deliver. */
@@ -45,6 +46,10 @@ public final class WriteFeed {
         /** The writes after {@code previousSequence} were undone if {@code isLost}, whether or not they were delivered, or else never archived. */
         void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
                 throws IOException;
+    }
+
+    public interface LossListener {
+        void handleLoss(int shardId, long previousSequence, long lastSequence) throws IOException;
     }
 
     /** The undelivered writes of one chain. A point's segments may exceed the heap together, so it holds its own softly. */
@@ -138,6 +143,30 @@ public final class WriteFeed {
 
     public void skipShardWrites(int shardId, long sequence) {
         setDeliveredSequence(shardId, sequence);
+    }
+
+    /**
+     * Returns to the last sequence that {@code chain} has in common with {@code formerChain}, which is of another copy of the cluster,
+     * and passes the delivered writes after it to {@code lossListener}.
+     */
+    public void rewindChain(ShardChain formerChain, ShardChain chain, LossListener lossListener) throws IOException {
+        long commonSequence = Stream.concat(formerChain.lostRanges().stream(), chain.lostRanges().stream())
+                .filter(range -> !formerChain.lostRanges().contains(range)
+                        || !chain.lostRanges().contains(range))
+                .mapToLong(range -> range.firstRefused() - 1)
+                .reduce(Math.min(formerChain.sequence(), chain.sequence()), Math::min);
+        for (Map.Entry<Integer, Long> delivered : new TreeMap<>(deliveredSequences).entrySet()) {
+            if (ShardIds.haveCommonSlots(delivered.getKey(), formerChain.shardId())
+                    && ShardIds.haveCommonSlots(delivered.getKey(), chain.shardId())
+                    && delivered.getValue() > commonSequence) {
+                lossListener.handleLoss(delivered.getKey(), commonSequence, delivered.getValue());
+                deliveredSequences.put(delivered.getKey(), commonSequence);
+            }
+        }
+        descendantSequences.clear();
+        Map.copyOf(deliveredSequences).forEach(this::setDeliveredSequence);
+        announcedLosses.clear();
+        listedSegments.clear();
     }
 
     /** Delivers the writes that {@code chain}, which is one of {@code point}, adds to the delivered ones. A failed call may be repeated. */

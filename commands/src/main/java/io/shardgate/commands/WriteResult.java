@@ -72,7 +72,7 @@ public record WriteResult(
             } else if (key[0] == RowTables.DELETIONS) {
                 LastDeletions.replaceSequence(change.value(), sequence, newSequence);
             } else if (RowTables.isRequestRecord(key) && change.kind() != RowChange.Kind.DISCARD_RANGE) {
-                RequestRecord.replaceSequence(key, change.value(), newSequence);
+                RequestRecord.replaceSequence(key, change.value(), sequence, newSequence);
                 replaceDigits(change.value(), newSequence);
             }
         }

@@ -52,9 +52,12 @@ public record RequestRecord(long digest, long sequence, byte[] reply) {
         return hashTag;
     }
 
-    /** Sets the sequence in a result of {@link #encodeRow}. */
-    public static void replaceSequence(byte[] key, byte[] row, long sequence) {
-        ByteBuffer.wrap(row).putLong(isShort(key) ? Integer.BYTES : Long.BYTES + 1, sequence);
+    /** Sets the sequence in a result of {@link #encodeRow}, unless it is that of an earlier write, as after an erasure. */
+    public static void replaceSequence(byte[] key, byte[] row, long oldSequence, long newSequence) {
+        int offset = isShort(key) ? Integer.BYTES : Long.BYTES + 1;
+        if (ByteBuffer.wrap(row).getLong(offset) == oldSequence) {
+            ByteBuffer.wrap(row).putLong(offset, newSequence);
+        }
     }
 
     public boolean isCancellation() {

@@ -35,7 +35,11 @@ public final class HistoryReader {
     private final ClusterArchive archive;
     private final @Nullable HashTag tag;
     private final WriteFeed feed;
+    private final Listener listener;
     private PointName lastName;
+
+    /** The point whose history the feed has delivered. */
+    private RestorePoint historyPoint;
 
     /** The position of release 0.3.0 from which this reader has resumed. Its point is read in the order of that release. */
     private @Nullable FeedPosition unmergedPosition;
@@ -80,6 +84,8 @@ public final class HistoryReader {
         for (PointName name : baseNames) {
             basePoints.add(archive.readPoint(name));
         }
+        this.listener = listener;
+        historyPoint = basePoints.getFirst();
         WriteDecoders decoders = new WriteDecoders(archive, this::isSelected);
         feed = new WriteFeed(archive, basePoints, new WriteFeed.Listener() {
             @Override
@@ -217,10 +223,15 @@ public final class HistoryReader {
         currentPoint = point;
         pools = point.createPoolTable(archive.clusterId());
         SequencedMap<Integer, WriteFeed.ChainCursor> cursors = new LinkedHashMap<>();
-        for (ShardChain chain : tag == null
+        List<ShardChain> chains = tag == null
                 ? point.shards()
                 : point.findChainOfKey(archive.clusterId(), tag.createKey()).stream()
-                        .toList()) {
+                        .toList();
+        if (point.backupId() != historyPoint.backupId()) {
+            rewindForeignChains(name, chains);
+        }
+        historyPoint = point;
+        for (ShardChain chain : chains) {
             if (tag == null && isMerged(name)) {
                 cursors.put(chain.shardId(), feed.openChain(name, chain));
             } else {
@@ -235,6 +246,25 @@ public final class HistoryReader {
         if (name.isConsistent()) {
             consistentMillis = name.timeMillis();
             deliveredHomes = new DeliveredHomes();
+        }
+    }
+
+    /** A backup that was started again may be of a cluster that has never had the last writes of the previous point. */
+    private void rewindForeignChains(PointName name, List<ShardChain> chains) throws IOException {
+        boolean hasConflict =
+                archive.listConflicts().stream().anyMatch(conflict -> conflict.lastNumber() == name.number() - 1);
+        for (ShardChain former : historyPoint.shards()) {
+            for (ShardChain chain : chains) {
+                if (ShardIds.haveCommonSlots(former.shardId(), chain.shardId())
+                        && (former.sequence() > chain.sequence()
+                                || (hasConflict && !chain.lostRanges().containsAll(former.lostRanges())))) {
+                    feed.rewindChain(former, chain, (shardId, previousSequence, lastSequence) -> {
+                        if (replayedPosition == null) {
+                            listener.handleGap(name, shardId, previousSequence, lastSequence, true);
+                        }
+                    });
+                }
+            }
         }
     }
 

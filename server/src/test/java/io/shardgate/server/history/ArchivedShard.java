@@ -46,6 +46,7 @@ final class ArchivedShard implements RecordReader {
     private long firstSequence;
     private long pointNumber;
     boolean isArchiving = true;
+    long backupId = 1;
 
     /** Absent in the points of release 0.3.0. */
     @Nullable
@@ -121,7 +122,7 @@ final class ArchivedShard implements RecordReader {
         archive.writePoint(
                 name,
                 new RestorePoint(
-                        1,
+                        backupId,
                         FormatLevels.MAX_SUPPORTED,
                         List.of(),
                         List.of(chain),

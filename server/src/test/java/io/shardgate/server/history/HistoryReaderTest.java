@@ -11,6 +11,8 @@ import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.WriteResult;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.RequestIds;
@@ -125,6 +127,39 @@ class HistoryReaderTest implements HistoryReader.Listener {
         reader.readNewPoints();
 
         assertThat(gaps).containsExactly("lost 0:2..2", "lost 0:3..3", "lost 0:5..5", "lost 16384:1..99");
+    }
+
+    @Test
+    void readerContinuesWithTheOriginalAfterThePointsOfACopy() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.writePoint(20_000);
+        ShardChain copyChain = new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0);
+        shard.archive.writePoint(
+                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
+                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(copyChain), List.of(), 0));
+        shard.backupId++;
+        shard.writePoint(4, 40_000);
+        shard.runWrite(41_000, "SET {ann} 2");
+        shard.writePoint(50_000);
+        expectsGaps = true;
+
+        reader.readNewPoints();
+
+        assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(1L, 2L);
+        assertThat(gaps).endsWith("lost 0:2..100");
+    }
+
+    @Test
+    void rebasedErasureHasOnlyItsOwnRequestId() throws IOException {
+        shard.runWrite(11_000, "SET {ann} sword");
+        WriteResult erasure = new CommandEngine(60_000)
+                .executeWrite(shard, "erasure".getBytes(UTF_8), ArchivedShard.encodeArguments("ERASETAG ann"), 1);
+        shard.runWrite(12_000, "SET {bob} shield");
+        shard.logChanges(13_000, erasure.rebaseResult(3).changes());
+        shard.writePoint(20_000);
+        reader.readNewPoints();
+
+        assertThat(writes.getLast().requestIds()).containsExactly("erasure".getBytes(UTF_8));
     }
 
     @Test
