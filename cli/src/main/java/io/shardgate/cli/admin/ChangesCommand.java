@@ -116,7 +116,7 @@ public final class ChangesCommand implements Callable<Integer> {
     }
 
     private void printWaitingWrites(HistoryReader reader) throws IOException {
-        long shardCount = reader.countWaitingShards();
+        int shardCount = reader.listWaitingShardIds().size();
         if (shardCount > 0 && allowsInconsistent) {
             hasPositions = false;
             reader.readWaitingWrites();

@@ -92,7 +92,13 @@ public final class HistoryReader {
             public void handleWrite(PointName point, ShardChain chain, ArchivedWrite entry) throws IOException {
                 WriteTime time = WriteTime.readTime(
                         entry.payload(), new WriteTime(Math.min(consistentMillis, point.timeMillis()), latestMillis));
-                DecodedWrite write = decoders.decodeWrite(point, chain, entry, time);
+                DecodedWrite write;
+                try {
+                    write = decoders.decodeWrite(point, chain, entry, time);
+                } catch (UnarchivedChunkException _) {
+                    handleGap(point, chain.shardId(), entry.sequence() - 1, entry.sequence(), false);
+                    return;
+                }
                 FeedPosition position = new FeedPosition(
                         point.number(), point.timeMillis(), chain.shardId(), entry.sequence(), isMerged(point));
                 if (replayedPosition == null) {
@@ -194,13 +200,14 @@ public final class HistoryReader {
         }
     }
 
-    /** Returns the number of shards whose further writes in the last point wait for the home's part of a transaction. */
-    public long countWaitingShards() {
+    /** Returns the shards whose further writes in the last point wait for the home's part of a transaction. */
+    public List<Integer> listWaitingShardIds() {
         return tag != null || currentPoint == null
-                ? 0
+                ? List.of()
                 : currentPoint.shards().stream()
                         .filter(chain -> feed.getDeliveredSequence(chain.shardId()) < chain.sequence())
-                        .count();
+                        .map(ShardChain::shardId)
+                        .toList();
     }
 
     /** Delivers the writes of those shards. Their positions cannot be resumed, and this reader must not continue. */

@@ -59,7 +59,7 @@ class LateHomePartTest {
     void participantWhoseHomeIsNeverArchivedIsCountedAndCanBeRead() throws IOException {
         HistoryReader reader = readPoints();
         assertThat(deliveredShardIds).isEmpty();
-        assertThat(reader.countWaitingShards()).isOne();
+        assertThat(reader.listWaitingShardIds()).containsExactly(1);
 
         reader.readWaitingWrites();
 
@@ -71,7 +71,7 @@ class LateHomePartTest {
         writeSegment(0, new RowChange(RowChange.Kind.DELETE, RowKeys.createHeadKey(HOME_KEY), new byte[0]));
         writePoint(3, PointName.Kind.INCONSISTENT, 1, 1);
 
-        assertThat(readPoints().countWaitingShards()).isZero();
+        assertThat(readPoints().listWaitingShardIds()).isEmpty();
         assertThat(deliveredShardIds).containsExactly(0, 1);
     }
 

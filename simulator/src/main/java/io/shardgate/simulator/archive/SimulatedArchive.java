@@ -1,25 +1,31 @@
 package io.shardgate.simulator.archive;
 
 import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An object store in memory that all hosts share. Its calls can fail, before or after their effect. */
+/** An object store in memory that all hosts share. Its calls can fail, before or after their effect, which may also come much later. A host can lack its mount. */
 public final class SimulatedArchive implements ObjectStore {
     public static final String URL = "simulated://archive";
 
     private final SimulationContext context;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final List<Consumer<String>> putListeners = new ArrayList<>();
+    private final Set<String> unmountedNodeIds = new HashSet<>();
     private double failureProbability;
+    private long maxWriteDelayNanos;
 
     public SimulatedArchive(SimulationContext context) {
         this.context = context;
@@ -27,6 +33,17 @@ public final class SimulatedArchive implements ObjectStore {
 
     public void setFailureProbability(double failureProbability) {
         this.failureProbability = failureProbability;
+    }
+
+    /** Lets half of the failed writes take effect up to {@code maxWriteDelayNanos} later. */
+    public void setMaxWriteDelayNanos(long maxWriteDelayNanos) {
+        this.maxWriteDelayNanos = maxWriteDelayNanos;
+    }
+
+    /** The host sees an empty directory, in which it cannot write. */
+    public Fault unmountDirectory(Host host) {
+        unmountedNodeIds.add(host.getNodeId());
+        return () -> unmountedNodeIds.remove(host.getNodeId());
     }
 
     /** {@code listener} receives the name of each object after it is written. */
@@ -78,7 +95,20 @@ public final class SimulatedArchive implements ObjectStore {
 
         @Override
         public void putObject(String name, byte[] content) throws IOException {
-            injectFailure();
+            if (isUnmounted()) {
+                throw new IOException("the archive is not mounted");
+            }
+            try {
+                injectFailure();
+            } catch (IOException e) {
+                if (maxWriteDelayNanos > 0 && context.random().nextBoolean()) {
+                    context.scheduler().scheduleAction(context.random().nextLong(maxWriteDelayNanos), () -> {
+                        context.recordEvent("archive.lateWrite", name);
+                        SimulatedArchive.this.putObject(name, content);
+                    });
+                }
+                throw e;
+            }
             SimulatedArchive.this.putObject(name, content);
             injectFailure();
         }
@@ -86,19 +116,29 @@ public final class SimulatedArchive implements ObjectStore {
         @Override
         public byte @Nullable [] findObject(String name) throws IOException {
             injectFailure();
-            return SimulatedArchive.this.findObject(name);
+            return isUnmounted() ? null : SimulatedArchive.this.findObject(name);
         }
 
         @Override
         public List<String> listObjects(String directory, String afterName, String beforeName) throws IOException {
             injectFailure();
-            return SimulatedArchive.this.listObjects(directory, afterName, beforeName);
+            return isUnmounted() ? List.of() : SimulatedArchive.this.listObjects(directory, afterName, beforeName);
         }
 
         @Override
         public void deleteObject(String name) throws IOException {
             injectFailure();
-            SimulatedArchive.this.deleteObject(name);
+            if (!isUnmounted()) {
+                SimulatedArchive.this.deleteObject(name);
+            }
+        }
+
+        private boolean isUnmounted() {
+            boolean isUnmounted = unmountedNodeIds.contains(process.getNodeId());
+            if (isUnmounted) {
+                context.coverage().countEvent("archive.unmountedCall");
+            }
+            return isUnmounted;
         }
 
         private void injectFailure() throws IOException {

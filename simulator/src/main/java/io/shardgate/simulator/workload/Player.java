@@ -33,7 +33,7 @@ public final class Player {
     final String inventoryKey;
     final String bagKey;
     final String savedGameKey;
-    private final PoolTable.Pool pool;
+    final PoolTable.Pool pool;
     private final int slot;
     private final List<Write> writes = new ArrayList<>();
 
@@ -62,6 +62,15 @@ public final class Player {
     /** Returns the root shard. */
     public int getShardId() {
         return shardId;
+    }
+
+    /** Returns the hash tag without its braces. */
+    String getTagText() {
+        return hashTag.substring(1, hashTag.length() - 1);
+    }
+
+    int getWriteCount() {
+        return writes.size();
     }
 
     public String getProfileKey() {
