@@ -41,6 +41,7 @@ public final class TagHistory implements HistoryReader.Listener {
     private final Consumer<DecodedWrite> laterWriteListener;
     private boolean hasLaterWrite;
     private @Nullable String laterGap;
+    private List<String> laterConflicts = List.of();
 
     /** {@code laterWriteListener} receives the writes after {@code time} that {@link #readNewPoints} finds. */
     public TagHistory(ClusterArchive archive, HashTag tag, Instant time, Consumer<DecodedWrite> laterWriteListener)
@@ -75,6 +76,7 @@ public final class TagHistory implements HistoryReader.Listener {
     /** Reads the points that the archive has added since the last call. */
     public void readNewPoints() throws IOException {
         reader.readNewPoints();
+        laterConflicts = SuspectPoints.listConflictReasons(archive, baseName.number() + 1, Long.MAX_VALUE);
     }
 
     /** Returns whether the points that were read reach {@code sequence} of {@code shardId}, which has the tag. */
@@ -83,11 +85,8 @@ public final class TagHistory implements HistoryReader.Listener {
     }
 
     /** Describes the first range of writes after the time that the archive lacks, or may have from another copy of the cluster. */
-    public Optional<String> findLaterGap() throws IOException {
-        return laterGap != null
-                ? Optional.of(laterGap)
-                : SuspectPoints.listConflictReasons(archive, baseName.number() + 1, Long.MAX_VALUE).stream()
-                        .findFirst();
+    public Optional<String> findLaterGap() {
+        return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
     }
 
     /** Returns why the result of {@link #readKeys} may be wrong. See {@link SuspectPoints}. */
