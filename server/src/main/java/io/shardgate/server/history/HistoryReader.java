@@ -195,6 +195,10 @@ public final class HistoryReader {
             return;
         }
         for (int index = lastIndex + 1; index < names.size(); index++) {
+            if (replayedPosition != null && names.get(index).number() > lastName.number() + 1) {
+                throw new DamagedArchiveException(
+                        "the points before position=" + replayedPosition.formatText() + " have expired or are missing");
+            }
             latestMillis = Math.max(latestMillis, PointName.computeCutEndMillis(names, index));
             readPoint(names.get(index), !names.get(index).isConsistent());
         }

@@ -183,6 +183,17 @@ class PointMergerTest {
     }
 
     @Test
+    void resumedReaderFailsIfThePointOfItsPositionExpires() throws IOException {
+        writeArchive(1, false);
+        HistoryReader reader = requireNonNull(HistoryReader.resumeAfterWrite(
+                archive, archive.listPoints(), readAll().getFirst(), null, new PositionList()));
+        archive.recordExpiration(3);
+        archive.deletePointsBefore(3);
+
+        assertThatThrownBy(reader::readNewPoints).hasMessageContaining("have expired");
+    }
+
+    @Test
     void positionThatThePointLacksIsRefused() throws IOException {
         writeArchive(1, false);
         assertThatThrownBy(() -> resumeAfter(new FeedPosition(2, 2, 0, 1_000, true)))
