@@ -88,7 +88,7 @@ class ShardSalvageTest {
             MEMBER_IDS.forEach(cluster::killNode);
             for (int index = 0; index < directories.size(); index++) {
                 DataDirectory.flipBits(
-                        directories.get(index).listFiles("live/log/*.log").getFirst(), 20_000 * (index + 1), 1);
+                        directories.get(index).listFiles("live/log/*.log").getFirst(), 20_000L * (index + 1), 1);
             }
             MEMBER_IDS.forEach(cluster::startNode);
             await().atMost(ClusterFixture.WAIT_TIMEOUT)
