@@ -1,5 +1,7 @@
 package io.shardgate.simulator.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -123,8 +125,13 @@ public final class FeedConsumer implements HistoryReader.Listener {
     /** A player whose values are unknown continues from those of the point. */
     private void compareValues(PointName name) throws IOException {
         RestorePoint point = archive.readPoint(name);
+        List<Integer> waitingShardIds = requireNonNull(reader).listWaitingShardIds();
+        if (name.isConsistent() && !waitingShardIds.isEmpty()) {
+            throw new InvariantViolation("FeedReplaysToStores", waitingShardIds + " wait at " + name.formatName());
+        }
         // A deposed coordinator's point with the same number may have had more writes.
         List<Player> comparedPlayers = players.listWithExtraPlayers().stream()
+                .filter(player -> waitingShardIds.stream().noneMatch(player::isInShard))
                 .filter(player -> point.shards().stream()
                         .anyMatch(chain ->
                                 player.isInShard(chain.shardId()) && findDeliveredSequence(player) <= chain.sequence()))
