@@ -323,6 +323,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [An import's abandoned batch overwrote newer values](late-import-batch.md)
 - [A directory from after the backup undid writes of the restored cluster](later-directories-after-restore.md)
 - [Empty coordinators gave shards to a group from after a restored backup](later-group-after-rebuild.md)
+- [A player's later trades omitted a third side, and did not mark lost ones](later-trades-omitted-a-third-side.md)
 - [Leftover directories formed the original cluster during a restore](leftover-directories-before-restore.md)
 - [A bucket's lifecycle rule deleted objects of the newest points](lifecycle-rule-deleted-needed-objects.md)
 - [A bucket with an Object Lock retention refused the backup](locked-bucket-refuses-backup.md)

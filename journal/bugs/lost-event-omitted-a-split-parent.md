@@ -12,3 +12,6 @@ because the last writes before a split may be listed under them.
 **Cost.** More events after a forced recovery.
 
 **Tests.** `WriteFeedTest.lossNamesTheWritesOfASplitParentOnce` and `lossOfASplitNamesTheWritesOfTheDescendants`.
+
+A later tester showed the same omission for a shard between two splits that one recovery had undone. A resumed feed now also looks for the segments of its base point's ancestors
+(`WriteFeedTest.resumedFeedNamesTheWritesOfAShardBetweenTwoUndoneSplits`).

@@ -41,10 +41,18 @@ public final class SuspectPoints {
     /** Returns why some point from {@code firstNumber} to {@code lastNumber} may be of another copy of the cluster. */
     public static List<String> listConflictReasons(ClusterArchive archive, long firstNumber, long lastNumber)
             throws IOException {
-        return archive.listConflicts().stream()
-                .filter(conflict -> conflict.overlapsPoints(firstNumber, lastNumber))
-                .map(ConflictName::describeProblem)
-                .toList();
+        List<String> reasons = new ArrayList<>();
+        for (ConflictName conflict : archive.listConflicts()) {
+            if (conflict.overlapsPoints(firstNumber, lastNumber)) {
+                reasons.add(conflict.describeProblem()
+                        + archive.listPoints().reversed().stream()
+                                .filter(name -> name.isConsistent() && name.number() < conflict.firstNumber())
+                                .findFirst()
+                                .map(name -> ". The last earlier restore point has time=" + name.getTime())
+                                .orElse(""));
+            }
+        }
+        return reasons;
     }
 
     static String describeDifference(int shardId, PointName name) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -221,8 +222,11 @@ public final class WriteFeed {
             throws IOException {
         Map<Integer, Long> lastSequences = new TreeMap<>(deliveredSequences);
         lastSequences.keySet().removeIf(id -> !ShardIds.haveCommonSlots(id, shardId));
-        // A feed that was resumed after a split knows the ancestor's end only from its segments.
-        for (int ancestorId : ShardIds.streamPath(shardId).skip(1).toArray()) {
+        // A feed that was resumed after a split knows an ancestor's end only from its segments.
+        for (int ancestorId : IntStream.concat(
+                        IntStream.of(shardId), lastSequences.keySet().stream().mapToInt(id -> id))
+                .flatMap(id -> ShardIds.streamPath(id).skip(1))
+                .toArray()) {
             if (!lastSequences.containsKey(ancestorId)) {
                 archive.listSegments(ancestorId, range.firstRefused() - 1).stream()
                         .filter(segment -> segment.previousSequence() < deliveredSequence)

@@ -12,6 +12,7 @@ import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.SegmentName;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +68,17 @@ class WriteFeedTest implements WriteFeed.Listener {
         readPoint(feed, createPoint(createChain(0, 100, 100, new SequenceRange(2, 2, 99))));
 
         assertThat(events).containsExactly("lost 0:2..99", "lost 16384:2..5", "lost 98304:2..7");
+    }
+
+    @Test
+    void resumedFeedNamesTheWritesOfAShardBetweenTwoUndoneSplits() throws IOException {
+        writeSegment(UPPER_CHILD_ID, 4, 6);
+        int grandchildId = ShardIds.listChildIds(UPPER_CHILD_ID).getFirst();
+        WriteFeed feed = new WriteFeed(archive, createPoint(createChain(grandchildId, 0, 8)), this);
+
+        readPoint(feed, createPoint(createChain(0, 100, 100, new SequenceRange(2, 2, 99))));
+
+        assertThat(events).containsExactly("lost 0:2..99", "lost 32768:2..6", "lost " + grandchildId + ":2..8");
     }
 
     @Test

@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first restore point has the checkpoint of a wrong store, which a scrub then outvotes. */
 class OutvotedPointRestoreTest {
@@ -58,12 +60,17 @@ class OutvotedPointRestoreTest {
         assertOnlyEarlierPointsAreSuspect();
     }
 
-    @Test
-    void differenceOfAShardThatMovesBeforeTheNextPointIsKept() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void differenceOfAShardThatMovesOrSplitsBeforeTheNextPointIsKept(boolean isSplit) throws IOException {
         Fault loss = scenario.network.dropMessages(Scenario.hasType(CutRequest.class));
         waitForQuarantine();
         scenario.runForMillis(5_000);
-        scenario.completeMove(0, 1);
+        if (isSplit) {
+            scenario.cluster.runCommand(new AdminCommand.SplitShard(0), AdminResult.Done.class);
+        } else {
+            scenario.completeMove(0, 1);
+        }
         scenario.runForMillis(5_000);
         loss.endFault();
 

@@ -103,6 +103,17 @@ class PlayerHistoryTest {
                     .anyMatch(line -> line.at("/changes/0/deadlineMillis").asLong(0) == DEADLINE_MILLIS);
             assertThat(jedis.get("later:{@eu:ann}")).isNull();
             assertThat(jedis.get("{@eu:bob}:sword")).isEqualTo("1");
+
+            Instant tradeTime = waitForRestorePoint(cluster);
+            jedis.sendCommand(() -> "TXN".getBytes(UTF_8), "2 INCR {a} 2 INCR {b} 2 INCR {c}".split(" ", -1));
+            assertThat(jedis.mget("{a}", "{b}", "{c}")).containsOnly("1");
+            waitForRestorePoint(cluster);
+            assertThat(listChanges(url, "--since", tradeTime.toString()))
+                    .as("the lines of a trade with three sides")
+                    .hasSize(3)
+                    .allSatisfy(line -> assertThat(line.at("/transaction/otherKeys"))
+                            .hasSize(2)
+                            .doesNotContain(line.at("/changes/0/key")));
         }
     }
 

@@ -78,6 +78,7 @@ final class TagRestore extends RouterSelection {
                                 + live.getShardId() + "; 'backup status' tells why");
             }
             history.findLaterGap().ifPresent(gap -> reportMissingHistory(report, gap));
+            report.setLossFilter(history::isLost);
             report.flushLists();
             if (!isDryRun && !live.applyChanges(changes)) {
                 throw new CliException(

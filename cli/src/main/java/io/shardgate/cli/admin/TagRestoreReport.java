@@ -19,6 +19,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class TagRestoreReport implements AutoCloseable {
     private static final int MAX_LISTED_WRITE_COUNT = 100;
     private static final int MAX_LINE_LENGTH = 400;
+    private static final Pattern SEQUENCE_PATTERN = Pattern.compile("\"sequence\":(\\d+)");
 
     private static final class LineFile implements AutoCloseable {
         private final FileChannel channel;
@@ -76,6 +80,7 @@ final class TagRestoreReport implements AutoCloseable {
     private final LineFile laterWrites = new LineFile();
     private final LineFile laterTrades = new LineFile();
     private long laterWriteCount;
+    private LongPredicate lossFilter = _ -> false;
 
     /** Why later writes may be missing from the lists, or null if none is. */
     private @Nullable String missingHistory;
@@ -99,6 +104,11 @@ final class TagRestoreReport implements AutoCloseable {
         missingHistory = cause;
     }
 
+    /** {@code lossFilter} tests a write's sequence. */
+    void setLossFilter(LongPredicate lossFilter) {
+        this.lossFilter = lossFilter;
+    }
+
     /** Throws now if the report could not be printed after the restore. */
     void flushLists() {
         laterWrites.flushLines();
@@ -116,8 +126,8 @@ final class TagRestoreReport implements AutoCloseable {
         String text = JsonText.formatIndented(scalars);
         output.write(text.substring(0, text.lastIndexOf('}')).stripTrailing());
         printArray(output, "changes", formatChanges(changes));
-        printArray(output, "laterWrites", laterWrites.streamLines());
-        printArray(output, "laterTrades", laterTrades.streamLines());
+        printArray(output, "laterWrites", markLosses(laterWrites));
+        printArray(output, "laterTrades", markLosses(laterTrades));
         output.write("\n}\n");
     }
 
@@ -125,12 +135,12 @@ final class TagRestoreReport implements AutoCloseable {
         printSection(
                 output, (isApplied ? "Changed " : "Would change ") + changes.size() + " keys", formatChanges(changes));
         printSection(
-                output, "The archive has " + laterWriteCount + " later writes of this tag.", laterWrites.streamLines());
+                output, "The archive has " + laterWriteCount + " later writes of this tag.", markLosses(laterWrites));
         printSection(
                 output,
                 "Of those, " + laterTrades.lineCount
                         + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item.",
-                laterTrades.streamLines());
+                markLosses(laterTrades));
         if (missingHistory != null) {
             output.write("These lists are incomplete: " + missingHistory + "\n");
         }
@@ -140,6 +150,16 @@ final class TagRestoreReport implements AutoCloseable {
     public void close() throws IOException {
         laterWrites.close();
         laterTrades.close();
+    }
+
+    /** The archive shows a loss only after the write. The mark comes first, because a long line is shortened. */
+    private Stream<String> markLosses(LineFile file) throws IOException {
+        return file.streamLines().map(line -> {
+            Matcher match = SEQUENCE_PATTERN.matcher(line);
+            return match.find() && lossFilter.test(Long.parseLong(match.group(1)))
+                    ? "{\"lost\":true," + line.substring(1)
+                    : line;
+        });
     }
 
     private static Stream<String> formatChanges(List<KeyChange> changes) {

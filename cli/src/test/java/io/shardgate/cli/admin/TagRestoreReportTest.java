@@ -27,6 +27,7 @@ class TagRestoreReportTest {
             for (int index = 0; index < tradeCount; index++) {
                 report.addLaterWrite(new DecodedWrite(0, index, new WriteTime(1, 1), names, changes, names, null));
             }
+            report.setLossFilter(sequence -> sequence == 1);
             report.printJson(json, Instant.EPOCH, changes, false);
             report.printText(text, changes, false);
         }
@@ -35,6 +36,8 @@ class TagRestoreReportTest {
         assertThat(result.get("laterWriteCount").asInt()).isEqualTo(tradeCount);
         assertThat(result.get("laterWrites")).hasSize(Math.min(100, tradeCount));
         assertThat(result.get("laterTrades")).hasSize(tradeCount);
+        assertThat(result.get("laterTrades"))
+                .allMatch(trade -> trade.has("lost") == (trade.get("sequence").asLong() == 1));
         assertThat(result.get("changes")).hasSize(1);
         assertThat(text.toString()).hasLineCount(4 + Math.min(100, tradeCount) + tradeCount);
     }

@@ -4,13 +4,15 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.CommitDecision;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transaction on several slots of which a log entry applies one part.
  *
  * @param attemptId equal in all of its entries
- * @param otherKeys in the home's entry, a key of each participant; in a participant's entry, the home's key
+ * @param otherKeys in the home's entry, a key of each participant; in a participant's entry, the home's key, and from format
+ *     level 5 on one of each other participant
  */
 public record LoggedTransaction(byte[] attemptId, boolean isHome, byte[] homeKey, List<byte[]> otherKeys) {
     /** A participant's entry changes no key if the transaction was aborted. */
@@ -21,7 +23,12 @@ public record LoggedTransaction(byte[] attemptId, boolean isHome, byte[] homeKey
                     && change.value().length > 0) {
                 byte[] attemptId = TransactionRows.copyAttemptId(change.key());
                 if (!TransactionRows.isDecision(change.key())) {
-                    return new LoggedTransaction(attemptId, false, change.value(), List.of(change.value()));
+                    return new LoggedTransaction(
+                            attemptId,
+                            false,
+                            change.value(),
+                            Stream.concat(Stream.of(change.value()), Receipts.listPeerKeys(changes).stream())
+                                    .toList());
                 }
                 CommitDecision decision = CommitDecision.decodeValue(change.value());
                 return new LoggedTransaction(attemptId, true, decision.homeKey(), decision.listParticipantKeys());

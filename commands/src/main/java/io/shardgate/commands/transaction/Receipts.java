@@ -74,6 +74,21 @@ public final class Receipts {
         return row == null || row[0] != Role.HOME.code ? null : Arrays.copyOfRange(row, 1, row.length);
     }
 
+    /** Returns a key of each other participant, from the receipt among a participant's logged {@code changes}. */
+    static List<byte[]> listPeerKeys(List<RowChange> changes) {
+        for (RowChange change : changes) {
+            if (change.key()[0] == RowTables.RECEIPTS && change.kind() == RowChange.Kind.PUT_UNCACHED) {
+                int slot = (short) ByteBuffer.wrap(change.key()).getLong(1);
+                return CommitDecision.decodeValue(Arrays.copyOfRange(change.value(), 1, change.value().length))
+                        .listParticipantKeys()
+                        .stream()
+                        .filter(key -> Slots.computeSlot(key) != slot)
+                        .toList();
+            }
+        }
+        return List.of();
+    }
+
     public static boolean hasReceiptBefore(RowReader rows, long timeMillis) {
         long watermarkMillis = decodeWatermark(rows.getRow(TransactionRows.MARKER_KEY));
         List<byte[]> keys = new ArrayList<>();

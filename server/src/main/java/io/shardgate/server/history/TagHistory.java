@@ -11,11 +11,13 @@ import io.shardgate.commands.TagContent;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.Arguments;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,6 +41,7 @@ public final class TagHistory implements HistoryReader.Listener {
     private final ArchivedRows rows;
     private final HistoryReader reader;
     private final Consumer<DecodedWrite> laterWriteListener;
+    private final List<SequenceRange> lostRanges = new ArrayList<>();
     private boolean hasLaterWrite;
     private @Nullable String laterGap;
     private List<String> laterConflicts = List.of();
@@ -87,6 +90,11 @@ public final class TagHistory implements HistoryReader.Listener {
     /** Describes the first range of writes after the time that the archive lacks, or may have from another copy of the cluster. */
     public Optional<String> findLaterGap() {
         return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
+    }
+
+    /** Returns whether a forced recovery has undone the later write with {@code sequence}. */
+    public boolean isLost(long sequence) {
+        return lostRanges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last());
     }
 
     /** Returns why the result of {@link #readKeys} may be wrong. See {@link SuspectPoints}. */
@@ -154,7 +162,9 @@ public final class TagHistory implements HistoryReader.Listener {
         if (!isPastTime()) {
             throw new IOException("the archive lacks writes of shardId=" + shardId
                     + " between the last restore point before that time and " + pointTime);
-        } else if (!isLost && laterGap == null) {
+        } else if (isLost) {
+            lostRanges.add(new SequenceRange(previousSequence + 1, previousSequence + 1, lastSequence));
+        } else if (laterGap == null) {
             laterGap = "the archive lacks the writes of shardId=" + shardId + " from sequence=" + (previousSequence + 1)
                     + " to sequence=" + lastSequence + ", before " + pointTime;
         }

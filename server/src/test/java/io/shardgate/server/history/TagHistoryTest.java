@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.shardgate.backup.format.ConflictName;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -117,6 +122,23 @@ class TagHistoryTest {
         assertThat(readHistory(35_000).listSuspectReasons()).hasSize(1);
         assertThat(readHistory(40_000).listSuspectReasons()).isEmpty();
         assertThat(readHistory(40_000).findLaterGap()).isEmpty();
+    }
+
+    @Test
+    void laterWriteThatAForcedRecoveryHasUndoneIsKnownAsLost() throws IOException {
+        shard.runWrite(12_000, "SET {ann} sword");
+        shard.runWrite(13_000, "SET {ann} axe");
+        shard.writePoint(20_000);
+        ShardChain recovered = new ShardChain(0, 100, 100, List.of(new SequenceRange(3, 3, 99)), null, 0);
+        shard.archive.writePoint(
+                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
+                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(recovered), List.of(), 0));
+
+        TagHistory history = readHistory(11_000);
+
+        assertThat(laterWrites)
+                .extracting(write -> history.isLost(write.sequence()))
+                .containsExactly(false, true);
     }
 
     @Test
