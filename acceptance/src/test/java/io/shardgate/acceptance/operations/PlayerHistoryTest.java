@@ -105,7 +105,7 @@ class PlayerHistoryTest {
             assertThat(jedis.get("{@eu:bob}:sword")).isEqualTo("1");
 
             Instant tradeTime = waitForRestorePoint(cluster);
-            jedis.sendCommand(() -> "TXN".getBytes(UTF_8), "2 INCR {a} 2 INCR {b} 2 INCR {c}".split(" ", -1));
+            jedis.sendCommand(() -> "TXN".getBytes(UTF_8), "3 SET {a} 1 3 SET {b} 1 3 SET {c} 1".split(" ", -1));
             assertThat(jedis.mget("{a}", "{b}", "{c}")).containsOnly("1");
             waitForRestorePoint(cluster);
             assertThat(listChanges(url, "--since", tradeTime.toString()))
