@@ -60,7 +60,7 @@ public sealed interface MapMessage extends Message {
      * {@code shardCount} is that of the default pool, or 0 before the cluster is initialized. {@code pools} is empty unless
      * it changed after {@code baseVersion}.
      *
-     * @param minRecoveryTimeMillis exceeds the {@code recoveryTimeMillis} of every past forced recovery, and of no later one; 0 from release 0.3.0
+     * @param minRecoveryTimeMillis exceeds the time of every past forced recovery, and of no later one; 0 from release 0.3.0
      */
     @Tag(121)
     record MapUpdate(
