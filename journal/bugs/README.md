@@ -130,6 +130,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A read-only transaction never took locks again after one refusal](read-transaction-never-locks-again.md)
 - [A token read waited for a later lock of a trade through its router](token-read-waits-for-undecided-trade.md)
 - [The list of half-done trades hid its gaps, and damaged binary keys](trade-check-report-misleads.md)
+- [The guide's version loop accepted a write from deleted data](version-loop-misses-deletion.md)
 - [The list of half-done trades includes lost parts that only read](trade-check-lists-read-only-part.md)
 - [The list of half-done trades omits a side that was lost with the home](trade-check-omits-third-side.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)

@@ -8,8 +8,8 @@
 
 **Fix.** Every read of such a connection is fresh. "Only on shards that have had a trade" is unsafe, because a lagging follower does not know of the first one.
 
-A token that the Java client of 0.2.0 exports remains a limit. It can hold an imported entry that no call has carried since, and no reply in that client's protocol changes another shard's entry.
-The token is then identical to that of a session which has not seen the trade.
+**Open.** A token that the Java client of 0.2.0 exports can still miss a trade (`EarlierClientTest`). It had been a limit, because no reply in that client's protocol folds another shard's entry. An independent model tester
+refuted that: a further kind of entry could mean "all other entries are folded". It was not built, because that client keeps such an entry for good, and every router of 0.3.0 would refuse its calls during an upgrade.
 
 **Cost.** Each read of the Java client of 0.2.0 costs an exchange with the primary, fails while its group has none, and joins no equal read that was already sent.
 
