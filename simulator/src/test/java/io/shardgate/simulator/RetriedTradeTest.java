@@ -1,8 +1,12 @@
 package io.shardgate.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -33,6 +37,8 @@ class RetriedTradeTest extends TradeFixture {
         stopReplicationTo(scenario.getAsyncFollower(0));
         runLine("TXN 3 SET " + buyerKey + ":other new 3 SET " + sellerKey + ":other new");
         scenario.runForMillis(10);
+        // The release of the retry's intent would make the session fold its other entries anyway.
+        scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
 
         String retryToken = runLine(sale).getElement(0).getText();
         Reply buyer = runLine("SESSION " + retryToken + " GET " + buyerKey + ":other");
@@ -68,6 +74,10 @@ class RetriedTradeTest extends TradeFixture {
         scenario.runUntil(() -> replies.size() == 2);
 
         assertThat(replies.getFirst().getElement(1)).hasToString(COMMITTED);
+        assertThat(SessionToken.parseToken(
+                                replies.getFirst().getElement(0).getText().getBytes(UTF_8))
+                        .getSequence(1))
+                .matches(FoldedSequences::isOpenEnded);
         assertThat(replies.getLast().toString()).doesNotContain("nothing");
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
@@ -144,6 +145,11 @@ final class StoredReplies {
     private CallResult createUncheckedPart(ShardRequest request, StoredVote vote) {
         long entry = FoldedSequences.mergeSequences(
                 findEntry(request, vote), FoldedSequences.foldSequence(vote.prepareSequence()));
+        SessionToken entries = request.participantEntries();
+        if (entries != null) {
+            // If this router has missed a split, the part replaces the parent's entry, which also serves the sibling.
+            entry = FoldedSequences.mergeSequences(entries.getInheritedSequence(findShardId(vote)), entry);
+        }
         return new CallResult(
                 Status.DUPLICATE, RespValues.NULL, FoldedSequences.unfoldSequence(entry), 0, findShardId(vote));
     }
