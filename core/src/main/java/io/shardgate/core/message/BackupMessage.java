@@ -46,11 +46,22 @@ public sealed interface BackupMessage extends Message {
             @Tag(660) long disputedTimeMillis)
             implements BackupMessage {}
 
-    /** The committed state of each shard of which a group has a store, including those that it imports. */
+    /**
+     * The committed state of each shard of which a group has a store, including those that it imports.
+     *
+     * @param differences also those of the shards that have since moved away or were split
+     */
     record GroupCut(
             @Tag(1) long term,
             @Tag(2) long commitIndex,
-            @Tag(3) List<ShardCut> shards) {}
+            @Tag(3) List<ShardCut> shards,
+            @Tag(640) List<StoreDifference> differences) {}
+
+    /** The last scrub that found differing stores of a shard in one group. */
+    record StoreDifference(
+            @Tag(1) int shardId,
+            @Tag(2) int groupId,
+            @Tag(3) long logIndex) {}
 
     /** {@code differenceIndex} is the log index of the last scrub that found differing stores of the shard in this group, or 0. */
     record ShardCut(
@@ -124,12 +135,21 @@ public sealed interface BackupMessage extends Message {
         LOG_MISSING
     }
 
-    /** Consecutive writes after {@code previousSequence} that the archive holds. Both sequences of a checkpoint are equal. */
+    /**
+     * Consecutive writes after {@code previousSequence} that the archive holds. Both sequences of a checkpoint are equal.
+     *
+     * @param erasureSequence the shard's last write in this upload that has removed rows which must leave the archive too, or 0
+     */
     record UploadedRange(
             @Tag(1) int shardId,
             @Tag(2) long previousSequence,
             @Tag(3) long lastSequence,
-            @Tag(4) long byteCount) {}
+            @Tag(4) long byteCount,
+            @Tag(640) long erasureSequence) {
+        public UploadedRange(int shardId, long previousSequence, long lastSequence, long byteCount) {
+            this(shardId, previousSequence, lastSequence, byteCount, 0);
+        }
+    }
 
     /** A restore has replaced these clusters, none of which has committed a write. Their nodes and routers start again without state. */
     @Tag(value = 486, level = 4)
