@@ -4,8 +4,6 @@ Independent model testers and fixers noted these from reading the code. None has
 
 | Area | Lead |
 |---|---|
+| Tokens | A connection's first call after `pool add` carries no entry of the new pool, so a resumed session may miss a forced recovery there. |
 | Tokens | The `CALL` clients of `tools/promise_check` lack `TRANSACTIONS`, so they make no token reads, and would miss a bug in those. |
 | Disks | Coordinators that move to other hosts with their addresses, and then return to their former hosts, find intact continuity records there. |
-
-These arguments that no fix exists await an independent attempt to refute them: the two limits in `docs/promises.md`
-for tokens of the Java client of 0.2.0 and for `CALL` without `ENTRIES`.
