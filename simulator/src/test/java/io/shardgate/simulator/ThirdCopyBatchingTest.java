@@ -41,14 +41,27 @@ class ThirdCopyBatchingTest {
         assertThat(scenario.getAsyncFollower(0)).isEqualTo(asyncFollower);
     }
 
+    /** A single write's latency would include the simulated worker tasks, of which one in fifty takes up to 6 ms in any case. */
     @Test
     void stalledSyncFollowerDelaysAWriteByAtMostFiveMilliseconds() {
         long usualNanos = startBatching();
         scenario.network.holdMessages(hasReceiver(syncFollower));
+        long startNanos = scenario.context.scheduler().getNowNanos();
 
         for (int index = 0; index < 100; index++) {
-            assertThat(measureWriteNanos()).isLessThan(usualNanos + 5 * MILLISECOND);
+            long lastIndex = primary.getStatus().lastIndex();
+            List<Envelope> appends =
+                    scenario.recordMessages(Scenario.hasEntryAfter(lastIndex).and(hasReceiver(asyncFollower)));
+            List<Message> answers =
+                    scenario.probeWrite(primary, 1, primary.getStatus().term());
+            scenario.runUntil(() -> primary.getStatus().lastIndex() > lastIndex);
+            long appendNanos = scenario.context.scheduler().getNowNanos();
+            scenario.awaitFirst(appends);
+            assertThat(scenario.context.scheduler().getNowNanos() - appendNanos).isLessThanOrEqualTo(5 * MILLISECOND);
+            measureReplyNanos(answers);
         }
+        long meanNanos = (scenario.context.scheduler().getNowNanos() - startNanos) / 100;
+        assertThat(meanNanos).isLessThan(usualNanos + MILLISECOND);
     }
 
     @Test
