@@ -21,8 +21,7 @@
 A group that lacks a member needs `group resume` if another member restarts as an epoch begins, even if the missing one is excluded. A power loss of all hosts
 does that, unless the records are on a second volume. Every disk then has the state of the first case, so no rule can resume in one run and wait in the other.
 
-The third member may be blank. Requiring three listed disks would also detect one old and one empty disk beside old metadata, but would need an operator after every
-power loss during a rebuild. That case is left to the routers' reports, and belongs to the limit for two old disks.
+At first the third member could be any running process, which [lost a write](bugs/old-and-empty-disk-beside-old-metadata.md). It must now have the listed disk, or the one on which the metadata has seen its rebuild.
 
 ## A superseded process that still runs
 
@@ -49,9 +48,8 @@ the commit. Each of the three conditions has a test that fails without it.
 
 The rule that the granted term of an unverified log voids the stored appointment is gone: the primary's log has that term or a later one.
 
-**Cost.** A group whose primary is down as an epoch begins waits for that primary or for `group resume`. With the embedded ZooKeeper at format level 4, that takes two
-coordinators without their records. With an external one, the loss of one zone suffices if it has the primary, the elected coordinator, and the ensemble's leader or the server
-of the next candidate. No sound evidence for that case is known ([metadata epoch](metadata-epoch.md#an-external-zookeeper)). Two cloned disks in one group remain a limit.
+**Cost.** A group whose primary is down as an epoch begins waits for that primary or for `group resume`. From format level 5, that takes a lost metadata write, or two coordinators that are down or without their
+records ([metadata epoch](metadata-epoch.md#witnesses-of-each-write)). Two cloned disks in one group remain a limit.
 
 ## Tests
 

@@ -59,13 +59,39 @@ A local cluster ran on four busy cores. A link fault held a rebuild, and the oth
 
 In a rolling upgrade from 0.2.0, both elections of an upgraded coordinator beside an earlier one started an epoch. The first election after the last upgrade continued one.
 
+## Witnesses of each write
+
+Both rules above ask whether a write *could* have been lost, and ordinary faults say yes: a zone's crash closes every connection, and a rebooted coordinator probes. The
+[group confirmation](group-confirmation.md) then had to choose between a lost write and an operator. A model's review proposed to ask whether a write *was* lost, which is the
+option that the table above rejected for its round trip. It applies from format level 5, with three or more coordinators.
+
+**Invariant.** While a majority of the coordinators keeps its state, the epoch changes only if a write was lost. No epoch continues without a write that has taken effect.
+
+It is Paxos on one value, the metadata's version. A write takes effect once a majority of the listed witnesses has recorded it. An election fences a majority, which therefore includes a witness of each
+such write, and which records no later write of an earlier election. The review's model had 7.9 million states, with arbitrary rollbacks. Its rule needed four changes:
+
+| Assumption of the model | Counterexample or reason | Change |
+|---|---|---|
+| A rollback ends every session | A snapshot contains the sessions. A paused writer resumes on its own last write, lists a rebooted witness that has forgotten the fence, and has a majority. | A list changes in two writes, and the first needs both majorities. That also covers replaced coordinators, so the list has no addresses. |
+| Only writes of the same epoch count | An epoch starts at a low ballot, and the store then returns to a later record of the former epoch. A witness that had lagged takes that record for the newest. | A witness takes a new ID in each epoch. A new epoch first enrolls a majority, and then lists it. |
+| An election asks for the highest ballot | It would need retries | The ballot is the stored one plus a random number. A witness with a higher one proves a rollback. |
+| Witnesses have their own messages | With `--zookeeper`, the probe port is closed in existing deployments, `--coordinator` need not list the advertised addresses, and another cluster could reach a reused address | Requests and answers pass through ZooKeeper. A rollback can only lose or repeat them. |
+
+A coordinator's own witness runs on its own thread, so that a blocked continuity volume does not stop an elected one.
+
+**Cost.** Each metadata write waits for a second ZooKeeper commit, and makes three instead of one. An election waits for three more. Players' requests wait for none. With `--zookeeper`, one coordinator of three can no longer
+act alone, and each needs a continuity directory. Because answers pass through ZooKeeper, a coordinator that reaches only the ensemble still stays elected.
+
+Below level 5, a writer of 0.3.0 would tell no witness, so the former rules remain, with two changes. A winner that has lost its connection yields to a listed candidate, and the probe of a coordinator without a database replaces no ID.
+
 ## Limits
 
-- After an external ZooKeeper has changed its leader, or after the restart of two coordinators, each group needs two reports again.
-- So does an election within about 0.6 s of a coordinator's start, which is two probe intervals and one poll of the writer.
-- Two running processes in one position of the ensemble defeat the argument, as they defeat ZooKeeper.
+- If one coordinator loses its record while another is down or does too, each group needs its confirmation again. The third cannot know what the other two had recorded.
+- So it does after a fault within about 0.2 s of the upgrade or of a rebooted coordinator's return, or before the session of its predecessor has expired.
+- Two running processes in one position of the embedded ensemble defeat ZooKeeper. Two coordinators that return to their former hosts, with the records that they had left there, cannot know of an epoch that their successors began.
 
 ## Tests
 
 `LostDiskTest` and `HostCrashTest` have the host's crash, in the simulator and on real processes. `MetadataEpochTest` runs the embedded ZooKeeper. The simulator shares `RestartWitness` and `MetadataEpoch` with
-the product, loses writes through the restart of a single coordinator, and checks `EpochKeepsWrites`. `metadata_epoch.toml` has a mutant for each rule.
+the product, loses writes through the restart of a single coordinator, and checks `EpochKeepsWrites`. It runs `WitnessedSession` and `WriteWitness` too, and checks `EpochEndsForCause` and `WitnessIsListed`.
+`ZoneFaultTest` fails each zone in turn, and `WitnessedSessionTest` samples arbitrary rollbacks and delays. `metadata_epoch.toml` has a mutant for each rule.

@@ -194,6 +194,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 ## Old disks and coordinators
 
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
+- [An old and an empty disk beside old metadata lost a write](old-and-empty-disk-beside-old-metadata.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
 - [A copy of the coordinators in another DNS scope overwrote its original](copy-with-equal-addresses.md)
 - [A deposed coordinator took a node from the elected one](deposed-coordinator-keeps-a-node.md)
@@ -219,6 +220,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Old metadata and one old disk got a stale member appointed](router-detects-old-metadata.md)
 - [The shards of a group that was lost with the coordinators stayed unavailable](shards-of-a-forgotten-group.md)
 - [A slow coordinator began a metadata epoch](slow-coordinator-begins-an-epoch.md)
+- [One zone's crash began a metadata epoch with an external ZooKeeper](zone-crash-begins-an-epoch.md)
+- [An empty coordinator began a metadata epoch after a power loss](empty-coordinator-begins-an-epoch.md)
 - [Coordinators with syncs of 400 ms lost their quorum](slow-coordinator-syncs.md)
 - [Old metadata and a superseded spare revived a deposed primary](superseded-spare-revives-a-primary.md)
 - [A survey took an earlier reply for its own](survey-counts-an-earlier-reply.md)

@@ -2,6 +2,9 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.MembershipUpdate;
+import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
@@ -14,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts return from snapshots that precede an acknowledged write. A fresh read must fail or return that write. */
 class HostSnapshotTest {
@@ -32,27 +37,75 @@ class HostSnapshotTest {
     }
 
     @Test
-    @ExpectedFailure("a fresh read after the last write was acknowledged")
     void oldDiskAndEmptyDiskBesideOldMetadataLoseNoWrite() {
-        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
-        DiskImage oldImage = follower.getImage().createCopy();
-        Fault partition =
-                scenario.network.dropMessages(Scenario.hasSender(primary).or(Scenario.hasReceiver(primary)));
+        Runnable restore = takeSnapshots(follower);
+        Fault partition = isolateHost(primary);
         scenario.awaitFailover(primary);
         writeValue("last");
 
-        List<Host> failedHosts = scenario.cluster.getHosts().stream()
-                .filter(host -> !host.equals(primary))
-                .toList();
-        failedHosts.forEach(Host::cutPower);
-        scenario.runForMillis(5_000);
-        scenario.cluster.getMetadata().restoreContents(oldMetadata);
-        follower.replaceImage(oldImage);
-        otherFollower.replaceImage(new DiskImage());
-        failedHosts.forEach(Host::startProcess);
+        restartAllExcept(primary, restore, true);
         partition.endFault();
 
         assertLastWriteIsNotLost();
+    }
+
+    /** The rebuilt member does not learn that its disk is listed, so a disk that is kept still calls itself blank. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotsFromARebuildLoseNoWrite(boolean isRebuiltDiskLost) {
+        returnToSnapshotsFromRebuild(FollowRequest.class, isRebuiltDiskLost);
+    }
+
+    @Test
+    @ExpectedFailure("a fresh read after the last write was acknowledged")
+    void snapshotsFromTheFirstJoinOfAnEmptyDiskLoseNoWriteIfThatDiskIsLostToo() {
+        returnToSnapshotsFromRebuild(JoinGrant.class, true);
+    }
+
+    /** The snapshots are from a rebuild that waits for a message of {@code delayedType}. The other follower misses its end. */
+    private void returnToSnapshotsFromRebuild(Class<?> delayedType, boolean isRebuiltDiskLost) {
+        Fault delay = scenario.network.dropMessages(Scenario.hasType(delayedType));
+        otherFollower.replaceImage(new DiskImage());
+        otherFollower.startProcess();
+        scenario.runForMillis(3_000);
+        Runnable restore = takeSnapshots(primary);
+        Fault partition = isolateHost(follower);
+        Fault listLoss = scenario.network.dropMessages(
+                Scenario.hasType(MembershipUpdate.class).and(Scenario.hasReceiver(otherFollower)));
+        delay.endFault();
+        writeValue("last");
+
+        restartAllExcept(follower, restore, isRebuiltDiskLost);
+        List.of(partition, listLoss).forEach(Fault::endFault);
+
+        assertLastWriteIsNotLost();
+    }
+
+    /** Returns the action that restores the coordinators' disks and that of {@code member}. */
+    private Runnable takeSnapshots(StorageHost member) {
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        DiskImage oldImage = member.getImage().createCopy();
+        return () -> {
+            scenario.cluster.getMetadata().restoreContents(oldMetadata);
+            member.replaceImage(oldImage);
+        };
+    }
+
+    private Fault isolateHost(Host host) {
+        return scenario.network.dropMessages(Scenario.hasSender(host).or(Scenario.hasReceiver(host)));
+    }
+
+    private void restartAllExcept(Host survivor, Runnable restore, boolean isOtherFollowerEmptied) {
+        List<Host> failedHosts = scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(survivor))
+                .toList();
+        failedHosts.forEach(Host::cutPower);
+        scenario.runForMillis(5_000);
+        restore.run();
+        if (isOtherFollowerEmptied) {
+            otherFollower.replaceImage(new DiskImage());
+        }
+        failedHosts.forEach(Host::startProcess);
     }
 
     @Test

@@ -29,7 +29,6 @@ class UnattendedResumeTest {
     }
 
     @Test
-    @ExpectedFailure(SERVING_DESCRIPTION)
     void permanentRecordsCoverAPowerLossAfterWhichOneHostIsEmpty() {
         scenario.cluster.getCoordinators().getFirst().cutPower();
         scenario.cluster.setRecordLifetime(RecordLifetime.PERMANENT);

@@ -54,6 +54,7 @@ final class MemberListManager {
         } else if (!group.getMembership().equals(heartbeat.membership())) {
             sendList(node::sendMessage);
         }
+        group.confirmation.recordBlankDisk(heartbeat);
     }
 
     /** The position keeps its listed disk, so the new node is blank, and the former one can return until it is verified. */

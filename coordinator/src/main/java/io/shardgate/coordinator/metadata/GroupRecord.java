@@ -42,7 +42,8 @@ public record GroupRecord(
         @Tag(23) @Nullable InitialExclusion initialExclusion,
         @Tag(26) @Nullable Downtime downtime,
         @Tag(72) @Nullable Confirmation confirmation,
-        @Tag(66) List<CompleteLog> completeLogs)
+        @Tag(66) List<CompleteLog> completeLogs,
+        @Tag(600) List<BlankDisk> blankDisks)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
@@ -61,6 +62,13 @@ public record GroupRecord(
             @Tag(1) long metadataEpoch,
             @Tag(2) Member member,
             @Tag(3) long continuityId) {}
+
+    /**
+     * While the member list has the entry {@code member}, its position is being rebuilt. Without this record, a group only waits longer.
+     *
+     * @param diskId the disk of that process, or 0 until the disk has stored its ID
+     */
+    public record BlankDisk(@Tag(1) Member member, @Tag(2) long diskId) {}
 
     public record Downtime(@Tag(1) String nodeId, @Tag(2) long downMillis) {}
 
@@ -82,6 +90,7 @@ public record GroupRecord(
                 null,
                 null,
                 null,
+                List.of(),
                 List.of());
     }
 
@@ -108,7 +117,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -129,7 +139,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -150,7 +161,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupPhase getPhase() {
@@ -180,7 +192,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -201,7 +214,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withAppointedTerm(
@@ -223,7 +237,8 @@ public record GroupRecord(
                 newInitialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -244,7 +259,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -265,7 +281,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withDowntime(@Nullable Downtime newDowntime) {
@@ -286,7 +303,8 @@ public record GroupRecord(
                 initialExclusion,
                 newDowntime,
                 confirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withConfirmation(Confirmation newConfirmation) {
@@ -307,7 +325,8 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 newConfirmation,
-                completeLogs);
+                completeLogs,
+                blankDisks);
     }
 
     public GroupRecord withCompleteLogs(List<CompleteLog> newCompleteLogs) {
@@ -328,6 +347,29 @@ public record GroupRecord(
                 initialExclusion,
                 downtime,
                 confirmation,
-                newCompleteLogs);
+                newCompleteLogs,
+                blankDisks);
+    }
+
+    public GroupRecord withBlankDisks(List<BlankDisk> newBlankDisks) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                commitFloor,
+                appointeeIncarnation,
+                excludesBlankFollowers,
+                initialExclusion,
+                downtime,
+                confirmation,
+                completeLogs,
+                newBlankDisks);
     }
 }

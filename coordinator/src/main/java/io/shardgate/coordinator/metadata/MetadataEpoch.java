@@ -1,17 +1,34 @@
 package io.shardgate.coordinator.metadata;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Within one epoch the metadata has lost no acknowledged write. Each write stores this record.
  *
- * @param witnessIds the {@link RestartWitness} IDs that members of the store had at some time before that write
+ * @param witnessIds the {@link RestartWitness} IDs that members of the store had at some time before that write; empty once
+ *     {@code request} lists witnesses
+ * @param request null unless a {@link WitnessedSession} has written it
  */
-public record MetadataEpoch(@Tag(1) long id, @Tag(2) List<Long> witnessIds) {
+public record MetadataEpoch(
+        @Tag(1) long id,
+        @Tag(2) List<Long> witnessIds,
+
+        @Tag(value = 600, level = FormatLevels.WRITE_WITNESSES) @Nullable
+        WitnessRequest request) {
     /** That of empty metadata, and of metadata that release 0.2.0 has written. No election continues it. */
     public static final MetadataEpoch NONE = new MetadataEpoch(0, List.of());
+
+    public MetadataEpoch(long id, List<Long> witnessIds) {
+        this(id, witnessIds, null);
+    }
+
+    public boolean hasWriteWitnesses() {
+        return request != null && !request.witnessIds().isEmpty();
+    }
 
     /**
      * Returns the epoch of an election that has read this record. Only the vote of a restarted member can have lost a later write.

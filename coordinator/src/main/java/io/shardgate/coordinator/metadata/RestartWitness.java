@@ -25,6 +25,9 @@ public final class RestartWitness {
     /** The last incarnation that has probed from an address. */
     public record Caller(@Tag(1) int addressHash, @Tag(2) long incarnation) {}
 
+    /** Identifies a caller without a database. It votes only after a quorum has given it every acknowledged write. */
+    public static final long NON_VOTING_INCARNATION = 0;
+
     /** Bounds the state, as the hashes do. A forgotten caller costs only the witness ID. */
     private static final int MAX_CALLER_COUNT = 32;
 
@@ -52,7 +55,7 @@ public final class RestartWitness {
     /** Call it before the probe is answered. */
     public synchronized void recordProbe(String callerAddress, long callerIncarnation) {
         Caller caller = new Caller(callerAddress.hashCode(), callerIncarnation);
-        if (!state.callers().contains(caller)) {
+        if (callerIncarnation != NON_VOTING_INCARNATION && !state.callers().contains(caller)) {
             Stream<Caller> others =
                     state.callers().stream().filter(other -> other.addressHash() != caller.addressHash());
             State changed = new State(

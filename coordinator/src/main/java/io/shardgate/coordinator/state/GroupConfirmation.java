@@ -1,10 +1,13 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.coordinator.metadata.GroupRecord.BlankDisk;
 import io.shardgate.coordinator.metadata.GroupRecord.Confirmation;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.Member;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +40,58 @@ public final class GroupConfirmation {
         List<Heartbeat> reports = listReportsOfListedDisks();
         if (group.isRecovering()) {
             storeConfirmation(new LogPosition(group.getAllocatedTerm(), 0));
-        } else if (reports.size() >= 2 && group.listNodes(Node::isRunning).size() == 3) {
-            // Both positions of the last term have reported, so one old disk cannot conceal it.
+        } else if (reports.size() == 3 || (reports.size() == 2 && hasRebuildingDiskBehind(reports))) {
+            // Both disks of the last term have reported, so one old disk cannot conceal it.
             confirmReports(reports);
         } else if (reports.size() == 2 && reports.stream().allMatch(this::isJoined)) {
             evaluatePair(reports.get(0), reports.get(1));
             evaluatePair(reports.get(1), reports.get(0));
         }
+    }
+
+    /** Notes the disk on which the sender of {@code heartbeat} is being rebuilt. Call it once the member list reflects that heartbeat. */
+    public void recordBlankDisk(Heartbeat heartbeat) {
+        Member listed = group.getMembership().getMember(heartbeat.nodeId());
+        boolean isIdStored = heartbeat.hasJoined()
+                || group.getRecord().blankDisks().stream().anyMatch(disk -> disk.diskId() == heartbeat.diskId());
+        long diskId = isIdStored ? heartbeat.diskId() : 0;
+        if (listed.incarnation() == heartbeat.incarnation()
+                && listed.diskId() != heartbeat.diskId()
+                && listBlankDisks()
+                        .noneMatch(disk -> disk.member().equals(listed) && (diskId == 0 || disk.diskId() == diskId))) {
+            List<BlankDisk> disks = Stream.concat(
+                            listBlankDisks().filter(disk -> !disk.member().equals(listed)),
+                            Stream.of(new BlankDisk(listed, diskId)))
+                    .toList();
+            group.updateRecord(stored -> stored.withBlankDisks(disks));
+        }
+    }
+
+    /**
+     * Returns whether the third position reports from the disk on which the metadata has seen its rebuild, and knows nothing that {@code reports}
+     * lack. Any other unlisted disk may have replaced the only one that shows a later term.
+     */
+    private boolean hasRebuildingDiskBehind(List<Heartbeat> reports) {
+        return listReports()
+                .anyMatch(third -> !hasListedDisk(third)
+                        && isRebuildingDisk(third)
+                        && third.term() <= group.getAllocatedTerm()
+                        && reports.stream()
+                                .anyMatch(report -> getDurableLogEnd(report).compareTo(getDurableLogEnd(third)) >= 0));
+    }
+
+    /** An empty disk has no ID until its first join, so any disk passes for a position that waits for that join. */
+    private boolean isRebuildingDisk(Heartbeat heartbeat) {
+        Member listed = group.getMembership().getMember(heartbeat.nodeId());
+        return listed.incarnation() == 0
+                || listBlankDisks()
+                        .anyMatch(disk -> disk.member().equals(listed)
+                                && (disk.diskId() == 0 || disk.diskId() == heartbeat.diskId()));
+    }
+
+    private Stream<BlankDisk> listBlankDisks() {
+        return group.getRecord().blankDisks().stream()
+                .filter(disk -> group.getMembership().members().contains(disk.member()));
     }
 
     /**
@@ -78,12 +126,14 @@ public final class GroupConfirmation {
     }
 
     List<Heartbeat> listReportsOfListedDisks() {
+        return listReports().filter(this::hasListedDisk).toList();
+    }
+
+    private Stream<Heartbeat> listReports() {
         return group
                 .listNodes(node -> node.isRunning() && node.getRefusalReason().isEmpty())
                 .stream()
-                .map(Node::getHeartbeat)
-                .filter(this::hasListedDisk)
-                .toList();
+                .map(Node::getHeartbeat);
     }
 
     private void confirmReports(List<Heartbeat> reports) {

@@ -3,6 +3,8 @@ package io.shardgate.coordinator.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
+import io.shardgate.coordinator.metadata.MetadataEpoch;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -41,6 +43,15 @@ final class ConnectionWitness implements Watcher {
 
     boolean hasDisconnected() {
         return hasDisconnected;
+    }
+
+    /** Returns whether the candidate of {@code electionPath} cannot continue {@code stored}, while another of {@code candidateNames} may. */
+    boolean mustYield(MetadataEpoch stored, String electionPath, Set<String> candidateNames) {
+        List<String> listedNames = candidateNames.stream()
+                .filter(name -> stored.witnessIds().contains(computeWitnessId(name)))
+                .toList();
+        boolean isListed = listedNames.stream().anyMatch(name -> electionPath.endsWith("/" + name));
+        return isListed ? hasDisconnected && listedNames.size() > 1 : !listedNames.isEmpty();
     }
 
     /** Only the candidate of {@code electionPath} answers, so the quorum size is 1. */

@@ -93,6 +93,11 @@ final class EnsembleSupervisor implements AutoCloseable {
                         .toList();
     }
 
+    /** Call it after {@link #startServer}. */
+    MemberContinuity getContinuity() {
+        return requireNonNull(continuity);
+    }
+
     EpochWitnesses createEpochWitnesses() {
         return new EpochWitnesses(this::getRecentWitnessIds, this::queryWitnessId);
     }

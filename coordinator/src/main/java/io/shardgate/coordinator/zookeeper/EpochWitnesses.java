@@ -13,12 +13,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** An election keeps the stored {@link MetadataEpoch} only on answers that follow its read. */
 final class EpochWitnesses {
-    private static final Logger LOGGER = LoggerFactory.getLogger(EpochWitnesses.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Bounds the delay of an election that still needs an answer. A new epoch stops each group whose primary is down. */
@@ -63,8 +60,6 @@ final class EpochWitnesses {
             }
             currentIds.add(witnessId);
         }
-        long epochId = stored.selectNextId(currentIds, quorumSize, EpochWitnesses::createRandomId);
-        LOGGER.info("{} metadataEpoch={}", epochId == stored.id() ? "Continuing" : "Starting", epochId);
-        return epochId;
+        return stored.selectNextId(currentIds, quorumSize, EpochWitnesses::createRandomId);
     }
 }

@@ -1,6 +1,7 @@
 package io.shardgate.coordinator.zookeeper;
 
 import io.shardgate.coordinator.metadata.MetadataEpoch;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,7 +27,7 @@ import org.apache.zookeeper.data.Stat;
 final class FencedSession {
     static final String METADATA_PATH = "/shardgate/metadata";
     private static final String WRITER_PATH = "/shardgate/writer";
-    private static final RecordCodec<MetadataEpoch> EPOCH_CODEC = new RecordCodec<>(MetadataEpoch.class);
+    static final RecordCodec<MetadataEpoch> EPOCH_CODEC = new RecordCodec<>(MetadataEpoch.class);
 
     /** Keeps a reply below ZooKeeper's limit of 1 MB. */
     private static final int KEYS_PER_READ = 200;
@@ -106,10 +107,11 @@ final class FencedSession {
         }
     }
 
-    private void writeEntries(Map<String, byte[]> updates, List<String> deletedKeys, MetadataEpoch epoch)
+    void writeEntries(Map<String, byte[]> updates, List<String> deletedKeys, MetadataEpoch epoch)
             throws KeeperException, InterruptedException {
+        byte[] encodedEpoch = EPOCH_CODEC.encodeRecord(epoch, FormatLevels.WRITE_WITNESSES);
         List<Op> operations = new ArrayList<>(fenceChecks);
-        operations.addFirst(Op.setData(METADATA_PATH, EPOCH_CODEC.encodeRecord(epoch), version));
+        operations.addFirst(Op.setData(METADATA_PATH, encodedEpoch, version));
         updates.forEach((key, value) -> operations.add(
                 existingKeys.add(key)
                         ? Op.create(getPath(key), value, acl, CreateMode.PERSISTENT)

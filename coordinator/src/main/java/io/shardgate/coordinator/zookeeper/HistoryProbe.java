@@ -2,6 +2,7 @@ package io.shardgate.coordinator.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shardgate.coordinator.metadata.RestartWitness;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -93,7 +94,8 @@ final class HistoryProbe implements AutoCloseable {
     private MemberReport exchangeMessages(Socket socket, String address) throws IOException {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
-        ByteBuffer.wrap(nonce).putLong(incarnation);
+        ByteBuffer.wrap(nonce)
+                .putLong(ownReport.get().history().hasDatabase() ? incarnation : RestartWitness.NON_VOTING_INCARNATION);
         try (socket) {
             socket.setTcpNoDelay(true);
             socket.connect(EnsembleMember.parseAddress(address).getProbeAddress(), TIMEOUT_MILLIS);

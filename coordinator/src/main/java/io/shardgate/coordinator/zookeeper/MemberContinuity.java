@@ -1,8 +1,11 @@
 package io.shardgate.coordinator.zookeeper;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.RestartWitness;
 import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.metadata.WriteWitness;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
@@ -14,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The continuity record of a member names all progress that it has acknowledged, and every probe that it has answered. A restart on a disk with
- * that progress equals a pause, so it continues the {@link RestartWitness}, and with it the metadata epoch. Thread-safe.
+ * that progress equals a pause, so it continues the {@link RestartWitness}, and with it the metadata epoch. Its {@link WriteWitness} continues on any
+ * disk. Thread-safe.
  */
 final class MemberContinuity implements AutoCloseable {
     private static final RecordCodec<MemberContinuityRecord> CODEC = new RecordCodec<>(MemberContinuityRecord.class);
@@ -23,7 +27,8 @@ final class MemberContinuity implements AutoCloseable {
             @Tag(1) long acceptedEpoch,
             @Tag(2) long currentEpoch,
             @Tag(3) long lastZxid,
-            @Tag(4) RestartWitness.State witness) {
+            @Tag(4) RestartWitness.State witness,
+            @Tag(600) @Nullable WriteWitness writeWitness) {
         boolean isReachedBy(DurableProgress progress) {
             return progress.acceptedEpoch() >= acceptedEpoch
                     && progress.currentEpoch() >= currentEpoch
@@ -36,6 +41,7 @@ final class MemberContinuity implements AutoCloseable {
     private final ContinuityFile file;
     private DurableProgress progress;
     private RestartWitness.State witnessState;
+    private WriteWitness writeWitness;
 
     MemberContinuity(ZooKeeperSettings settings, DatabaseRecovery.Database database) throws IOException {
         file = settings.continuityDirectory()
@@ -48,6 +54,7 @@ final class MemberContinuity implements AutoCloseable {
                         && readFormatLevel(database.tree()) >= FormatLevels.COORDINATOR_CONTINUITY
                 ? recorded.witness()
                 : RestartWitness.State.createInitial(EpochWitnesses::createRandomId);
+        writeWitness = requireNonNullElse(recorded == null ? null : recorded.writeWitness(), WriteWitness.NONE);
         witness = new RestartWitness(EpochWitnesses::createRandomId, witnessState, this::recordWitnessState);
         writeRecord();
     }
@@ -64,6 +71,16 @@ final class MemberContinuity implements AutoCloseable {
         writeRecord();
     }
 
+    synchronized WriteWitness getWriteWitness() {
+        return writeWitness;
+    }
+
+    /** Call it before {@code newState} is an answer. */
+    synchronized void recordWriteWitness(WriteWitness newState) {
+        writeWitness = newState;
+        writeRecord();
+    }
+
     private synchronized void recordWitnessState(RestartWitness.State newState) {
         witnessState = newState;
         writeRecord();
@@ -71,7 +88,11 @@ final class MemberContinuity implements AutoCloseable {
 
     private void writeRecord() {
         file.writeContent(CODEC.encodeRecord(new MemberContinuityRecord(
-                progress.acceptedEpoch(), progress.currentEpoch(), progress.getLastZxid(), witnessState)));
+                progress.acceptedEpoch(),
+                progress.currentEpoch(),
+                progress.getLastZxid(),
+                witnessState,
+                writeWitness)));
     }
 
     @Override

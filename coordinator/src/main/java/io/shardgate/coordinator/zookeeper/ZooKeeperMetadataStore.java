@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.WitnessedSession;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
@@ -55,7 +57,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private @Nullable EnsembleSupervisor supervisor;
     private @Nullable MemberReplacer replacer;
 
-    // Only the worker uses these two. The witness watches only an external ensemble.
+    // Only the worker uses these three. The connection witness watches only an external ensemble.
+    private @Nullable WitnessChannel witnessChannel;
     private final ConnectionWitness connectionWitness = new ConnectionWitness();
     private Set<String> candidateNames = Set.of();
 
@@ -84,9 +87,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     @Override
     public int getQuorumSize() {
-        return settings.externalConnectString() == null
-                ? settings.coordinatorAddresses().size() / 2 + 1
-                : 1;
+        return settings.externalConnectString() == null || hasWriteWitness() ? getCoordinatorCount() / 2 + 1 : 1;
+    }
+
+    private boolean hasWriteWitness() {
+        return getCoordinatorCount() >= WitnessedSession.MIN_COORDINATOR_COUNT;
     }
 
     /** {@code listener} receives each list of the embedded ensemble, on any thread. Call it before {@link #joinElection}. */
@@ -205,13 +210,16 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     private void runWorker(Listener listener) {
         try (AutoCloseable _ = prepareFiles();
-                EnsembleSupervisor server = supervisor) {
+                EnsembleSupervisor server = supervisor;
+                MemberContinuity externalContinuity = server == null && hasWriteWitness()
+                        ? new MemberContinuity(settings, DatabaseRecovery.Database.EMPTY)
+                        : null) {
             if (server != null) {
                 server.startServer();
             } else if (ZooKeeperClients.needsAcl(settings)) {
                 AclMigration.acquireAccess(settings);
             }
-            runClient(listener);
+            runClient(listener, server != null && hasWriteWitness() ? server.getContinuity() : externalContinuity);
         } catch (Throwable e) {
             reportFailure(e);
         }
@@ -232,11 +240,16 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         return () -> Files.deleteIfExists(ZooKeeperSecurity.getKeyStorePath(settings));
     }
 
-    private void runClient(Listener listener) throws Exception {
+    private void runClient(Listener listener, @Nullable MemberContinuity continuity) throws Exception {
         try (CuratorFramework client = ZooKeeperClients.createClient(settings);
                 CuratorCache formatEntry =
                         CuratorCache.build(client, FORMAT_PATH, CuratorCache.Options.SINGLE_NODE_CACHE);
+                WitnessChannel channel = continuity == null
+                        ? null
+                        : new WitnessChannel(
+                                client, ZooKeeperClients.getAcl(settings), continuity, this::reportFailure);
                 AutoCloseable _ = this::clearInterrupt) {
+            witnessChannel = channel;
             client.getConnectionStateListenable().addListener((_, state) -> isConnected = state.isConnected());
 
             formatEntry
@@ -318,6 +331,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             } catch (KeeperException e) {
                 LOGGER.warn("the metadata store failed: {}", e.getMessage());
                 Thread.sleep(POLL_INTERVAL_MILLIS);
+            } finally {
+                if (witnessChannel != null) {
+                    witnessChannel.endWriting();
+                }
             }
         }
     }
@@ -327,6 +344,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         if (electionPath == null) {
             return;
         }
+        isResigning = false;
         Ensemble ensemble = supervisor == null ? null : supervisor.getEnsemble();
         ZooKeeper handle = client.getZookeeperClient().getZooKeeper();
         sessionTimeoutMillis = handle.getSessionTimeout();
@@ -334,12 +352,20 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         Map<String, byte[]> contents = session.readAll();
         candidateNames = Set.of();
         reportCandidates(handle, listener);
+        if (supervisor == null && connectionWitness.mustYield(session.getStoredEpoch(), electionPath, candidateNames)) {
+            isResigning = true;
+            return;
+        }
         EpochWitnesses witnesses = supervisor == null
                 ? connectionWitness.createEpochWitnesses(handle, electionPath, () -> candidateNames)
                 : supervisor.createEpochWitnesses();
-        long epochId =
-                witnesses.selectEpochId(session.getStoredEpoch(), ensemble == null ? 1 : ensemble.getQuorumSize());
-        session.writeEpoch(witnesses.describeEpoch(epochId));
+        BooleanSupplier isLeader = () -> !isClosed && latch.hasLeadership() && electionPath.equals(latch.getOurPath());
+        EpochWriter writer =
+                new EpochWriter(handle, session, witnesses, witnessChannel, getCoordinatorCount(), isLeader);
+        if (!writer.selectEpoch(contents, ensemble == null ? 1 : ensemble.getQuorumSize())) {
+            return;
+        }
+        long epochId = session.getStoredEpoch().id();
         byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
         if (replacementEntry != null && replacer != null && ensemble != null) {
             if (replacer.resumeReplacement(ensemble, replacementEntry)) {
@@ -349,22 +375,23 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             // A backup must not hold the entry, or a restored copy could adopt the addresses of its original.
             session.writeEntries(Map.of(), List.of(MemberReplacer.ENTRY_KEY));
         }
-        isResigning = false;
         BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
             listener.handleElected(contents, epochId);
         });
         try {
-            while (!isClosed && latch.hasLeadership() && electionPath.equals(latch.getOurPath())) {
+            while (isLeader.getAsBoolean()) {
                 Write write = queue.poll(POLL_INTERVAL_MILLIS, MILLISECONDS);
                 if (write != null) {
-                    session.writeEntries(write.updates(), write.deletedKeys());
+                    if (!writer.writeEntries(write.updates(), write.deletedKeys())) {
+                        return;
+                    }
                     postTask(write.onDurable());
                 }
                 reportCandidates(handle, listener);
-                session.writeEpoch(witnesses.describeEpoch(epochId));
                 if (isResigning
+                        || !writer.updateWitnesses()
                         || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {
                     return;
                 }

@@ -139,6 +139,47 @@ abstract class EnsembleTestBase {
         }
     }
 
+    /** Returns the elected member once it has stored the current witness IDs of all three. */
+    TestCandidate awaitStoredWitnesses() throws Exception {
+        try (CuratorFramework client = ZooKeeperClients.createClient(awaitElected(3).settings)) {
+            client.start();
+            createAwait()
+                    .ignoreExceptions()
+                    .during(Duration.ofMillis(500))
+                    .untilAsserted(() -> assertThat(FencedSession.EPOCH_CODEC
+                                    .decodeRecord(client.getData().forPath(FencedSession.METADATA_PATH))
+                                    .witnessIds())
+                            .containsExactlyInAnyOrderElementsOf(running.stream()
+                                    .map(member -> member.store
+                                            .getSupervisor()
+                                            .getRecentWitnessIds()
+                                            .get(member.settings.advertisedAddress()))
+                                    .toList()));
+        }
+        return awaitElected(3);
+    }
+
+    /** Waits until the store of {@code settings} lists three write witnesses that are not {@code formerIds}, and returns them. */
+    static List<Long> awaitWriteWitnesses(ZooKeeperSettings settings, List<Long> formerIds) throws Exception {
+        try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {
+            client.start();
+            return createAwait()
+                    .ignoreExceptions()
+                    .until(
+                            () -> FencedSession.EPOCH_CODEC
+                                    .decodeRecord(client.getData().forPath(FencedSession.METADATA_PATH))
+                                    .request(),
+                            request -> request != null
+                                    && request.formerWitnessIds().isEmpty()
+                                    && request.witnessIds().stream()
+                                                    .filter(id -> id != 0)
+                                                    .count()
+                                            == 3
+                                    && !request.witnessIds().equals(formerIds))
+                    .witnessIds();
+        }
+    }
+
     void assertNobodyIsElected() {
         createAwait().during(Duration.ofSeconds(3)).until(() -> listElected().isEmpty());
     }

@@ -2,11 +2,15 @@ package io.shardgate.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.testing.ExpectedFailure;
+import io.shardgate.coordinator.metadata.MetadataEpoch;
+import io.shardgate.core.codec.FormatLevels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,14 +29,8 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
      * too, or a follower during a rebuild, waits for an operator.
      */
     @Test
-    @ExpectedFailure("the metadata epoch after the reconnection")
     void epochContinuesIfTheRunningCoordinatorsOnlyLoseTheirConnections() throws Exception {
-        String connectString = startExternalEnsemble();
-        // The ports of index 0 are those of the external server.
-        for (int index = 1; index <= TENANT_COUNT; index++) {
-            tenants.add(new TestCandidate(createSettings(index, TENANT_COUNT + 1, connectString, null, null)));
-        }
-        long formerEpoch = awaitWriter().metadataEpoch;
+        long formerEpoch = startTenants().metadataEpoch;
 
         TestCandidate server = running.getFirst();
         stopCandidate(server);
@@ -44,14 +42,82 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
                 .isEqualTo(formerEpoch);
     }
 
-    /** Returns the elected tenant once it has stored all candidates as witnesses. */
+    @Test
+    void continuityRecordsCarryTheEpochThroughARestartOfTwoCoordinatorsWithoutTheThird() throws Exception {
+        long formerEpoch = startTenants().metadataEpoch;
+        List<ZooKeeperSettings> settings =
+                tenants.stream().map(tenant -> tenant.settings).toList();
+
+        stopTenants();
+        tenants.clear();
+        settings.subList(0, 2).forEach(restarted -> tenants.add(new TestCandidate(restarted)));
+
+        assertThat(awaitWriter().metadataEpoch).isEqualTo(formerEpoch);
+    }
+
+    @Test
+    void lostWriteStartsAnEpochAlthoughEveryCoordinatorKeepsRunning() throws Exception {
+        TestCandidate former = startTenants();
+        long formerEpoch = former.metadataEpoch;
+        try (CuratorFramework client = ZooKeeperClients.createClient(former.settings)) {
+            client.start();
+            byte[] oldContent = client.getData().forPath(FencedSession.METADATA_PATH);
+            awaitWriter();
+
+            client.setData().forPath(FencedSession.METADATA_PATH, oldContent);
+        }
+
+        assertThat(awaitWriter().metadataEpoch).isNotEqualTo(formerEpoch);
+    }
+
+    @Test
+    void candidateWithoutItsConnectionYieldsOnlyToAListedOne() {
+        MetadataEpoch stored = new MetadataEpoch(
+                7, List.of(ConnectionWitness.computeWitnessId("first"), ConnectionWitness.computeWitnessId("second")));
+        ConnectionWitness witness = new ConnectionWitness();
+        assertThat(witness.mustYield(stored, "/first", Set.of("first", "second")))
+                .isFalse();
+        assertThat(witness.mustYield(stored, "/new", Set.of("new", "second"))).isTrue();
+
+        witness.process(null);
+
+        assertThat(witness.mustYield(stored, "/first", Set.of("first", "second")))
+                .isTrue();
+        assertThat(witness.mustYield(stored, "/first", Set.of("first", "new"))).isFalse();
+    }
+
+    /** Returns the elected tenant once it has listed all of them as write witnesses. */
+    private TestCandidate startTenants() throws Exception {
+        String connectString = startExternalEnsemble();
+        // The ports of index 0 are those of the external server.
+        List<ZooKeeperSettings> settings = IntStream.rangeClosed(1, TENANT_COUNT)
+                .mapToObj(index -> createSettings(index, TENANT_COUNT + 1, connectString, null, null))
+                .toList();
+        List<String> addresses =
+                settings.stream().map(ZooKeeperSettings::advertisedAddress).toList();
+        for (ZooKeeperSettings own : settings) {
+            tenants.add(new TestCandidate(new ZooKeeperSettings(
+                    own.dataDirectory(),
+                    HOST,
+                    own.listenPort(),
+                    own.advertisedAddress(),
+                    addresses,
+                    connectString,
+                    null,
+                    null)));
+        }
+        createAwait().until(() -> awaitWriter().writeFormatLevel(FormatLevels.WRITE_WITNESSES));
+        awaitWriteWitnesses(settings.getFirst(), List.of());
+        return awaitWriter();
+    }
+
     private TestCandidate awaitWriter() {
         return createAwait().until(this::findWriter, Optional::isPresent).orElseThrow();
     }
 
     private Optional<TestCandidate> findWriter() throws Exception {
         for (TestCandidate tenant : tenants) {
-            if (tenant.candidateIds.size() >= TENANT_COUNT && tenant.writeEntries(Map.of())) {
+            if (tenant.writeEntries(Map.of())) {
                 return Optional.of(tenant);
             }
         }

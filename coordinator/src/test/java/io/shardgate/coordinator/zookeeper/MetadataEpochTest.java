@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.metadata.MetadataEpoch;
-import io.shardgate.core.codec.RecordCodec;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,25 +184,5 @@ class MetadataEpochTest extends EnsembleTestBase {
             assertThatThrownBy(() -> session.writeEntries(Map.of(), List.of()))
                     .isInstanceOf(KeeperException.NoNodeException.class);
         }
-    }
-
-    /** Returns the elected member once it has stored the current witness IDs of all three. */
-    private TestCandidate awaitStoredWitnesses() throws Exception {
-        try (CuratorFramework client = ZooKeeperClients.createClient(awaitElected(3).settings)) {
-            client.start();
-            createAwait()
-                    .ignoreExceptions()
-                    .during(Duration.ofMillis(500))
-                    .untilAsserted(() -> assertThat(new RecordCodec<>(MetadataEpoch.class)
-                                    .decodeRecord(client.getData().forPath(METADATA_PATH))
-                                    .witnessIds())
-                            .containsExactlyInAnyOrderElementsOf(running.stream()
-                                    .map(member -> member.store
-                                            .getSupervisor()
-                                            .getRecentWitnessIds()
-                                            .get(member.settings.advertisedAddress()))
-                                    .toList()));
-        }
-        return awaitElected(3);
     }
 }

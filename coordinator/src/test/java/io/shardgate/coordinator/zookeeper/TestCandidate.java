@@ -3,7 +3,9 @@ package io.shardgate.coordinator.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +36,15 @@ final class TestCandidate implements MetadataStore.Listener, AutoCloseable {
     boolean writeEntries(Map<String, String> updates, String... deletedKeys) throws Exception {
         Map<String, byte[]> encoded = new TreeMap<>();
         updates.forEach((key, value) -> encoded.put(key, value.getBytes(UTF_8)));
+        return writeEncodedEntries(encoded, deletedKeys);
+    }
+
+    boolean writeFormatLevel(int formatLevel) throws Exception {
+        return writeEncodedEntries(Map.of(
+                MetadataStore.FORMAT_KEY, StoredMetadata.encodeEntry(new FormatRecord(formatLevel), formatLevel)));
+    }
+
+    private boolean writeEncodedEntries(Map<String, byte[]> encoded, String... deletedKeys) throws Exception {
         CompletableFuture<Boolean> isDurable = new CompletableFuture<>();
         executor.execute(() -> {
             lastWrite = isDurable;

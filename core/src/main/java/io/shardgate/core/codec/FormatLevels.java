@@ -31,6 +31,9 @@ public final class FormatLevels {
     /** The first level at which a restarted coordinator relies on its continuity record. An earlier release would not update it. */
     public static final int COORDINATOR_CONTINUITY = 4;
 
+    /** The first level at which a metadata write waits for a majority of the coordinators. An earlier release would tell none. */
+    public static final int WRITE_WITNESSES = 5;
+
     /** The first level at which every term that may replace entries skips their sequences. */
     public static final int UNIQUE_SEQUENCES = 4;
     /** The first level with key locks, intents and decisions. */

@@ -2,12 +2,18 @@ package io.shardgate.simulator.cluster;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.shardgate.coordinator.metadata.MetadataEpoch;
 import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.metadata.WitnessedSession;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +23,18 @@ import org.jspecify.annotations.Nullable;
 /** The replicated storage and the election that all coordinators share. */
 public final class MetadataEnsemble {
     private static final long ELECTION_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final int COORDINATOR_COUNT = 3;
 
     private final SimulationContext context;
     private final List<Client> candidates = new ArrayList<>();
     private final List<Client> runningClients = new ArrayList<>();
     private final MetadataEpochs epochs;
-    private final IdentityHashMap<Map<String, byte[]>, MetadataEpochs.Version> versionsByCopy = new IdentityHashMap<>();
+    private final WriteWitnesses witnesses;
+    private final EpochChecker checker;
+    private final IdentityHashMap<Map<String, byte[]>, MetadataVersion> versionsByCopy = new IdentityHashMap<>();
     private Map<String, byte[]> contents = new TreeMap<>();
+    private MetadataVersion version = MetadataVersion.NONE;
+    private long writeCount;
     private @Nullable Client leader;
     private @Nullable Client resignedClient;
     private long electionNumber;
@@ -31,11 +42,22 @@ public final class MetadataEnsemble {
     private long writtenBytes;
 
     private boolean isAvailable = true;
+    private boolean isExternal;
+    private boolean hasClosedConnections;
+    private boolean hasEndedUnwitnessedEpoch;
 
     MetadataEnsemble(SimulationContext context) {
         this.context = context;
         this.epochs = new MetadataEpochs(context);
+        this.witnesses = new WriteWitnesses(
+                context, () -> isAvailable ? version.epoch : null, this::chooseLatencyNanos, this::notifyWriters);
+        this.checker = new EpochChecker(witnesses);
         context.scheduler().scheduleAction(MILLISECOND, this::runElection);
+    }
+
+    /** The servers of an external ensemble fail, and lose writes, while the coordinators keep running. */
+    public void setExternal(boolean isNowExternal) {
+        isExternal = isNowExternal;
     }
 
     MetadataStore createStore(SimulatedProcess process) {
@@ -60,44 +82,61 @@ public final class MetadataEnsemble {
     public void setAvailable(boolean isNowAvailable) {
         isAvailable = isNowAvailable;
         if (!isAvailable) {
+            hasClosedConnections = true;
             deposeLeader(context.random().nextLogUniform(MILLISECOND, 1000 * MILLISECOND));
         }
     }
 
     public Map<String, byte[]> copyContents() {
         Map<String, byte[]> copy = new TreeMap<>(contents);
-        versionsByCopy.put(copy, epochs.getVersion());
+        versionsByCopy.put(copy, version);
         return copy;
     }
 
     /** Replaces the contents, as the start of all coordinators on old disks does. A result of {@link #copyContents} brings its epoch back too. */
     public void restoreContents(Map<String, byte[]> oldContents) {
         epochs.restartWitnesses();
+        witnesses.eraseAllRecords();
         replaceContents(oldContents);
     }
 
-    /** Stops {@code host}, whose next process votes with an old disk beside a lagging member, and stops too. The other processes keep running. */
+    /**
+     * Stops {@code host}, whose next process votes with an old disk beside a lagging member, and stops too. The other processes keep running,
+     * and with an external ensemble all do.
+     */
     public void restoreContentsThrough(Host host, Map<String, byte[]> oldContents) {
-        host.cutPower();
-        eraseRecord(host);
-        if (!epochs.admitProcess(host.getAddress())) {
-            epochs.restartWitnesses();
+        if (!isExternal) {
+            host.cutPower();
+            eraseRecord(host);
+            if (!epochs.admitProcess(host.getAddress())) {
+                epochs.restartWitnesses();
+            }
         }
         replaceContents(oldContents);
     }
 
     void eraseRecord(Host host) {
         epochs.eraseRecord(host.getAddress());
+        witnesses.eraseRecord(host.getAddress());
     }
 
     private void replaceContents(Map<String, byte[]> oldContents) {
         deposeLeader(0);
         contents = new TreeMap<>(oldContents);
-        epochs.restoreVersion(versionsByCopy.getOrDefault(oldContents, MetadataEpochs.Version.NONE));
+        MetadataVersion restored = versionsByCopy.getOrDefault(oldContents, MetadataVersion.NONE);
+        checker.recordRollback(version, restored);
+        version = restored;
+        hasClosedConnections = true;
+        witnesses.clearAnswers();
     }
 
     public long getEpochId() {
-        return epochs.getVersion().epoch().id();
+        return version.epoch.id();
+    }
+
+    /** Returns whether an epoch has ended before it had write witnesses, which needs no lost write or record. */
+    public boolean hasEndedUnwitnessedEpoch() {
+        return hasEndedUnwitnessedEpoch;
     }
 
     public long getWrittenBytes() {
@@ -108,9 +147,12 @@ public final class MetadataEnsemble {
         context.scheduler().scheduleAction(ELECTION_INTERVAL_NANOS, this::runElection);
         candidates.removeIf(candidate -> candidate.process.isStopped());
         reportCandidates();
+        reportFormatEntry();
         epochs.runProbes();
+        witnesses.expireSessions();
+        witnesses.notifyWitnesses();
         if (leader != null && leader.isResponsive()) {
-            epochs.storeWitnessIds();
+            requireNonNull(leader.session).handleTick();
         }
         if (leader != null && !leader.isResponsive() && context.random().nextBoolean(0.3)) {
             deposeLeader(0);
@@ -125,12 +167,24 @@ public final class MetadataEnsemble {
             resignedClient = null;
             candidates.remove(elected);
             leader = elected;
-            long number = ++electionNumber;
-            Map<String, byte[]> electedContents = new TreeMap<>(contents);
-            long epochId = epochs.selectEpochId();
-            context.recordEvent("metadata.election", number);
-            elected.notifyInOrder(chooseLatencyNanos(), () -> elected.handleElected(number, electedContents, epochId));
+            context.recordEvent("metadata.election", ++electionNumber);
+            elected.session = new Session(elected);
+            elected.session.beginElection();
         }
+    }
+
+    private void notifyWriters() {
+        for (Client client : runningClients) {
+            Session session = client.session;
+            if (session != null && session.pendingEffect != null) {
+                client.notifyInOrder(0, session::runSteps);
+            }
+        }
+    }
+
+    private boolean needsWitnesses() {
+        return WitnessedSession.isApplicable(
+                StoredMetadata.decodeFormatLevel(contents.get(MetadataStore.FORMAT_KEY)), COORDINATOR_COUNT);
     }
 
     private void reportCandidates() {
@@ -146,18 +200,179 @@ public final class MetadataEnsemble {
         }
     }
 
+    private void reportFormatEntry() {
+        byte[] entry = contents.get(MetadataStore.FORMAT_KEY);
+        for (Client client : runningClients) {
+            if (isAvailable && entry != null && !Arrays.equals(entry, client.knownFormatEntry)) {
+                client.knownFormatEntry = entry;
+                client.process.runEvent(() -> requireNonNull(client.listener).handleFormatEntry(entry));
+            }
+        }
+    }
+
     private long chooseLatencyNanos() {
         return context.random()
                 .nextLogUniform(
                         MILLISECOND / 5, context.random().nextBoolean(0.05) ? 100 * MILLISECOND : 3 * MILLISECOND);
     }
 
+    private record Write(Map<String, byte[]> updates, List<String> deletedKeys, Runnable onDurable) {
+        static final Write EMPTY = new Write(Map.of(), List.of(), () -> {});
+    }
+
+    /** One election's writes. Each is stored after the previous one has taken effect. */
+    private final class Session {
+        private final Client client;
+        private final long number = electionNumber;
+        private final long startNanos = context.scheduler().getNowNanos();
+        private final MetadataEpoch formerEpoch = version.epoch;
+        private final ArrayDeque<Write> writes = new ArrayDeque<>();
+        private MetadataVersion lastVersion = version;
+        private @Nullable WitnessedSession witnessed;
+        private @Nullable Runnable pendingEffect;
+        private long listingStartNanos = startNanos;
+        private boolean isStoring;
+        private boolean isElected;
+
+        Session(Client client) {
+            this.client = client;
+        }
+
+        void beginElection() {
+            Map<String, byte[]> electedContents = new TreeMap<>(contents);
+            pendingEffect = () -> {
+                long epochId = lastVersion.epoch.id();
+                context.coverage()
+                        .countEvent(epochId == formerEpoch.id() ? "metadata.epochContinued" : "metadata.epochStarted");
+                isElected = true;
+                requireNonNull(client.listener).handleElected(electedContents, epochId);
+            };
+            if (!formerEpoch.hasWriteWitnesses() || !needsWitnesses()) {
+                storeEpoch(epochs.selectEpoch(formerEpoch, !(isExternal && hasClosedConnections)));
+                hasClosedConnections = false;
+                hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0 && formerEpoch.id() != version.epoch.id();
+            }
+            client.notifyInOrder(chooseLatencyNanos(), this::runSteps);
+        }
+
+        void handleTick() {
+            if (witnessed == null && !needsWitnesses()) {
+                MetadataEpoch described = epochs.describeEpoch(version.epoch.id());
+                if (!described.equals(version.epoch)) {
+                    storeEpoch(described);
+                }
+            }
+            client.process.runEvent(this::runSteps);
+            if (isCurrent() && pendingEffect == null) {
+                checker.checkWitnessList(version.epoch, context.scheduler().getNowNanos() - listingStartNanos);
+            }
+        }
+
+        void addWrite(Write write) {
+            writes.add(write);
+            if (pendingEffect == null) {
+                storeNextWrite();
+            }
+        }
+
+        /** The reply to a write is lost with its session half of the time. */
+        void runSteps() {
+            if (isStoring || !equals(client.session) || (!isCurrent() && (!isElected || number % 2 == 1))) {
+                return;
+            }
+            if (witnessed == null && isCurrent() && needsWitnesses()) {
+                witnessed = new WitnessedSession(lastVersion.epoch, COORDINATOR_COUNT, this::createRandomId);
+                storeWrite(Write.EMPTY);
+                return;
+            }
+            long nowNanos = context.scheduler().getNowNanos();
+            WitnessedSession.Step step = witnessed == null
+                    ? WitnessedSession.Step.PROCEED
+                    : witnessed.selectStep(witnesses.listAnswers(), nowNanos / MILLISECOND);
+            if (step == WitnessedSession.Step.PROCEED) {
+                applyEffect();
+                return;
+            }
+            pendingEffect = requireNonNullElse(pendingEffect, () -> {});
+            if (step == WitnessedSession.Step.STORE) {
+                if (isCurrent() && requireNonNull(witnessed).getEpoch().id() != lastVersion.epoch.id()) {
+                    checker.checkEpochStart(lastVersion.epoch, nowNanos - startNanos);
+                }
+                storeWrite(Write.EMPTY);
+            } else if (step == WitnessedSession.Step.ABORT && isCurrent()) {
+                context.coverage().countEvent("metadata.unconfirmedWrite");
+                deposeLeader(0);
+            }
+        }
+
+        private void applyEffect() {
+            Runnable effect = pendingEffect;
+            if (effect != null) {
+                checker.recordEffect(lastVersion);
+                effect.run();
+                pendingEffect = null;
+                storeNextWrite();
+            }
+        }
+
+        private void storeNextWrite() {
+            Write write = writes.poll();
+            if (write != null) {
+                pendingEffect = write.onDurable();
+                if (witnessed != null) {
+                    witnessed.beginWrite();
+                }
+                storeWrite(write);
+            }
+        }
+
+        private void storeWrite(Write write) {
+            isStoring = true;
+            context.scheduler().scheduleAction(chooseLatencyNanos(), () -> {
+                if (!isCurrent()) {
+                    context.coverage().countEvent("metadata.writeOfDeposedLeader");
+                    return;
+                }
+                contents.putAll(write.updates());
+                write.deletedKeys().forEach(contents::remove);
+                storeEpoch(witnessed == null ? version.epoch : witnessed.getEpoch());
+                write.updates().forEach((key, value) -> writtenBytes += key.length() + value.length);
+                context.writeTrace(() -> "metadata wrote " + write.updates().keySet() + " deleted "
+                        + write.deletedKeys() + " in " + version.epoch);
+                client.notifyInOrder(chooseLatencyNanos(), () -> {
+                    isStoring = false;
+                    runSteps();
+                });
+            });
+        }
+
+        private void storeEpoch(MetadataEpoch epoch) {
+            if (!epoch.hasWriteWitnesses()) {
+                listingStartNanos = context.scheduler().getNowNanos();
+            }
+            version = new MetadataVersion(++writeCount, epoch, version);
+            lastVersion = version;
+            if (witnessed == null) {
+                checker.recordEffect(version);
+            }
+            witnesses.notifyWitnesses();
+        }
+
+        private long createRandomId() {
+            return context.random().nextLong(1L << 32, Long.MAX_VALUE);
+        }
+
+        private boolean isCurrent() {
+            return client.equals(leader) && number == electionNumber;
+        }
+    }
+
     private final class Client implements MetadataStore {
         final SimulatedProcess process;
         private @Nullable Listener listener;
         private List<String> knownCandidateIds = List.of();
-        private long knownElectionNumber;
-        private long lastWriteNanos;
+        private byte[] knownFormatEntry = new byte[0];
+        private @Nullable Session session;
         private long lastNoticeNanos;
 
         Client(SimulatedProcess process) {
@@ -166,7 +381,7 @@ public final class MetadataEnsemble {
 
         @Override
         public int getCoordinatorCount() {
-            return 3;
+            return COORDINATOR_COUNT;
         }
 
         @Override
@@ -179,6 +394,7 @@ public final class MetadataEnsemble {
             listener = newListener;
             runningClients.add(this);
             epochs.addProcess(process);
+            witnesses.addProcess(process);
             candidates.add(this);
         }
 
@@ -205,29 +421,9 @@ public final class MetadataEnsemble {
 
         @Override
         public void writeEntries(Map<String, byte[]> updates, List<String> deletedKeys, Runnable onDurable) {
-            long number = knownElectionNumber;
-            Map<String, byte[]> copiedUpdates = new TreeMap<>(updates);
-            List<String> copiedDeletedKeys = List.copyOf(deletedKeys);
-            long nowNanos = context.scheduler().getNowNanos();
-            lastWriteNanos = Math.max(lastWriteNanos, nowNanos + chooseLatencyNanos());
-            context.scheduler().scheduleAction(lastWriteNanos - nowNanos, () -> {
-                if (!equals(leader) || number != electionNumber) {
-                    context.coverage().countEvent("metadata.writeOfDeposedLeader");
-                    return;
-                }
-                contents.putAll(copiedUpdates);
-                copiedDeletedKeys.forEach(contents::remove);
-                epochs.recordWrite();
-
-                copiedUpdates.forEach((key, value) -> writtenBytes += key.length() + value.length);
-                context.writeTrace(() -> "metadata wrote " + copiedUpdates.keySet() + " deleted " + copiedDeletedKeys);
-                notifyInOrder(chooseLatencyNanos(), () -> {
-                    // The reply to a write is lost with its session half of the time.
-                    if (equals(leader) || (knownElectionNumber == number && number % 2 == 0)) {
-                        onDurable.run();
-                    }
-                });
-            });
+            if (session != null && session.isElected) {
+                session.addWrite(new Write(new TreeMap<>(updates), List.copyOf(deletedKeys), onDurable));
+            }
         }
 
         boolean isResponsive() {
@@ -240,15 +436,8 @@ public final class MetadataEnsemble {
             context.scheduler().scheduleAction(lastNoticeNanos - nowNanos, () -> process.runEvent(notice));
         }
 
-        void handleElected(long number, Map<String, byte[]> electedContents, long epochId) {
-            knownElectionNumber = number;
-            if (listener != null) {
-                listener.handleElected(electedContents, epochId);
-            }
-        }
-
         void handleDeposed() {
-            knownElectionNumber = 0;
+            session = null;
             candidates.add(this);
             if (listener != null) {
                 listener.handleDeposed();

@@ -4,31 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.metadata.MetadataEpoch;
 import io.shardgate.coordinator.metadata.RestartWitness;
-import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Fails the run if an election continues an epoch that has lost a write. It runs the coordinators' probes, and their rule for the epoch. */
+/** Runs the coordinators' probes, and their rule for the epoch below the format level of write witnesses. */
 final class MetadataEpochs {
     private static final int QUORUM_SIZE = 2;
-
-    /** What the store holds beside its entries. */
-    record Version(long writeId, MetadataEpoch epoch) {
-        static final Version NONE = new Version(0, MetadataEpoch.NONE);
-    }
 
     private final SimulationContext context;
     private final Map<SimulatedProcess, RestartWitness> witnessesByProcess = new LinkedHashMap<>();
     private final Map<String, RestartWitness.State> recordedStatesByAddress = new HashMap<>();
-    private final Set<Long> lossyEpochIds = new HashSet<>();
 
-    private Version version = Version.NONE;
     private long lastId;
     private int probeRound;
 
@@ -78,37 +68,14 @@ final class MetadataEpochs {
         List.copyOf(witnessesByProcess.keySet()).forEach(this::addProcess);
     }
 
-    /** Returns the epoch of an election. */
-    long selectEpochId() {
-        long epochId = version.epoch().selectNextId(listWitnessIds(), QUORUM_SIZE, this::createId);
-        if (lossyEpochIds.contains(epochId)) {
-            throw new InvariantViolation(
-                    "EpochKeepsWrites", "metadataEpoch=" + epochId + " continues without an acknowledged write");
-        }
-        context.coverage()
-                .countEvent(epochId == version.epoch().id() ? "metadata.epochContinued" : "metadata.epochStarted");
-        version = new Version(createId(), new MetadataEpoch(epochId, listWitnessIds()));
-        return epochId;
+    /** Returns the epoch of an election that has read {@code stored}. Without {@code hasEvidence}, that is a new one. */
+    MetadataEpoch selectEpoch(MetadataEpoch stored, boolean hasEvidence) {
+        return describeEpoch(
+                stored.selectNextId(hasEvidence ? listWitnessIds() : List.of(), QUORUM_SIZE, this::createId));
     }
 
-    void recordWrite() {
-        version = new Version(createId(), version.epoch());
-    }
-
-    void storeWitnessIds() {
-        version =
-                new Version(version.writeId(), new MetadataEpoch(version.epoch().id(), listWitnessIds()));
-    }
-
-    Version getVersion() {
-        return version;
-    }
-
-    void restoreVersion(Version oldVersion) {
-        if (oldVersion.writeId() != version.writeId()) {
-            lossyEpochIds.add(oldVersion.epoch().id());
-        }
-        version = oldVersion;
+    MetadataEpoch describeEpoch(long epochId) {
+        return new MetadataEpoch(epochId, listWitnessIds());
     }
 
     private List<Long> listWitnessIds() {

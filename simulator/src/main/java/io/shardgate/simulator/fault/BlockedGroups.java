@@ -164,6 +164,7 @@ final class BlockedGroups implements NetworkObserver {
             for (StorageHost host : cluster.listStorageHosts()) {
                 if (host.isRunning()
                         && (((host.getStatus().isBlank() || hasLostLastCopyOfEntry(host)) && isBlockedWithout(host))
+                                || (host.getStatus().isBlank() && isUnconfirmedWithout(host))
                                 || hasOnlyDisksFromAfterRollback(host.getGroupId()))
                         && recoveredGroupIds.add(host.getGroupId())) {
                     AdminCommand command =
@@ -235,12 +236,21 @@ final class BlockedGroups implements NetworkObserver {
                                 status -> status.lastTerm() == appointedTerm && status.excludedPosition() == position);
     }
 
-    /** Returns whether a metadata epoch has begun, and the group lacks the serving primary and joined follower that could confirm it. */
+    /**
+     * Returns whether a metadata epoch has begun, and the group lacks the serving primary and joined follower that could confirm it. With write
+     * witnesses, only a rollback or lost continuity records excuse that epoch, and {@code EpochEndsForCause} requires that they have caused it.
+     */
     boolean isUnconfirmedWithout(StorageHost missingHost) {
+        if (!isMetadataRolledBack
+                && cluster.getRecordLifetime() == RecordLifetime.PERMANENT
+                && !cluster.getMetadata().hasEndedUnwitnessedEpoch()) {
+            return false;
+        }
         GroupRecord group = readGroup(missingHost.getGroupId());
         GroupRecord.Confirmation confirmation = group.confirmation();
         List<Heartbeat> joinedStatuses = cluster.getGroupHosts(group.groupId()).stream()
-                .filter(host -> host.isRunning() && group.membership().hasMember(host.getNodeId()))
+                .filter(host -> host.isRunning() && !host.equals(missingHost))
+                .filter(host -> group.membership().hasMember(host.getNodeId()))
                 .map(StorageHost::getStatus)
                 .filter(Heartbeat::hasJoined)
                 .toList();

@@ -76,6 +76,7 @@ final class DiskLosses implements NetworkObserver {
         if (random.nextBoolean()) {
             cluster.dropCommitReports();
         }
+        cluster.getMetadata().setExternal(random.nextBoolean());
         cluster.listStorageHosts().forEach(host -> recoveringNodeIds.add(host.getNodeId()));
     }
 

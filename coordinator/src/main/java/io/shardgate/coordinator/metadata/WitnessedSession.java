@@ -1,0 +1,154 @@
+package io.shardgate.coordinator.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.codec.FormatLevels;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Decides one election's metadata epoch, and when each of its writes takes effect: once a majority of the listed {@link WriteWitness}es has
+ * recorded it. An election fences such a majority, and so meets every write that has taken effect. The caller stores {@link #getEpoch} first,
+ * and then follows {@link #selectStep}. See journal/metadata-epoch.md.
+ */
+public final class WitnessedSession {
+    /** Bounds the wait for a listed witness that may be gone. It decides only availability, since a new epoch is always safe. */
+    public static final long TIMEOUT_MILLIS = 10_000;
+
+    /** A smaller number would need all of them for each write. */
+    public static final int MIN_COORDINATOR_COUNT = 3;
+
+    /** What the caller does next. */
+    public enum Step {
+        /** Stores {@link #getEpoch}. */
+        STORE,
+        /** Waits for further answers. */
+        WAIT,
+        /** Acts on everything that the store holds. */
+        PROCEED,
+        /** Discards the session. Its last write may or may not take effect. */
+        ABORT
+    }
+
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private final int coordinatorCount;
+    private final LongSupplier idSupplier;
+    private MetadataEpoch epoch;
+    private boolean isFencing;
+    private long deadlineMillis = NO_DEADLINE;
+
+    /**
+     * @param stored the session's last read or write. Without listed witnesses, other evidence must show that its epoch continues
+     * @param idSupplier returns random numbers that are not 0
+     */
+    public WitnessedSession(MetadataEpoch stored, int coordinatorCount, LongSupplier idSupplier) {
+        this.coordinatorCount = coordinatorCount;
+        this.idSupplier = idSupplier;
+        isFencing = stored.hasWriteWitnesses();
+        WitnessRequest request = isFencing ? requireNonNull(stored.request()) : WitnessRequest.INITIAL;
+        epoch = new MetadataEpoch(stored.id(), stored.witnessIds(), request.createFence(idSupplier.getAsLong()));
+    }
+
+    public static boolean isApplicable(int formatLevel, int coordinatorCount) {
+        return formatLevel >= FormatLevels.WRITE_WITNESSES && coordinatorCount >= MIN_COORDINATOR_COUNT;
+    }
+
+    public MetadataEpoch getEpoch() {
+        return epoch;
+    }
+
+    /** Advances {@link #getEpoch} for a write of entries. Call it only after {@link Step#PROCEED}. */
+    public void beginWrite() {
+        prepareWrite(getRequest().witnessIds(), getRequest().formerWitnessIds());
+    }
+
+    /** {@code answers} has a state, of any age, for each witness that has a session with the store. */
+    public Step selectStep(Collection<WriteWitness> answers, long nowMillis) {
+        WitnessRequest request = getRequest();
+        List<WriteWitness> witnesses = answers.stream()
+                .filter(witness -> witness.epochId() == epoch.id())
+                .toList();
+        List<Long> recordedIds = witnesses.stream()
+                .filter(witness -> witness.hasRecorded(request))
+                .map(WriteWitness::id)
+                .distinct()
+                .toList();
+        boolean hasMajorityAnswered = recordedIds.size() > coordinatorCount / 2;
+        if (witnesses.stream().anyMatch(witness -> witness.isAheadOf(request))) {
+            return abandonEpoch();
+        } else if (!epoch.hasWriteWitnesses()) {
+            return hasMajorityAnswered
+                    ? prepareWrite(fillList(recordedIds.stream()), List.of())
+                    : awaitAnswers(nowMillis);
+        } else if (hasQuorum(recordedIds, 0)) {
+            return handleQuorum(witnesses.stream().map(WriteWitness::id).toList(), recordedIds);
+        } else if (!hasQuorum(recordedIds, Math.max(0, coordinatorCount - recordedIds.size()))) {
+            return abandonEpoch();
+        }
+        // A new epoch would need a majority too.
+        return isFencing && !hasMajorityAnswered ? Step.WAIT : awaitAnswers(nowMillis);
+    }
+
+    /** An election writes what it has read again, under its own ballot. A list changes in two writes, of which the first needs both lists. */
+    private Step handleQuorum(List<Long> presentIds, List<Long> recordedIds) {
+        List<Long> listedIds = getRequest().witnessIds();
+        if (isFencing) {
+            isFencing = false;
+            return prepareWrite(listedIds, getRequest().formerWitnessIds());
+        } else if (!getRequest().formerWitnessIds().isEmpty()) {
+            return prepareWrite(listedIds, List.of());
+        }
+        List<Long> newIds = fillList(
+                Stream.of(listedIds.stream().filter(presentIds::contains), recordedIds.stream(), listedIds.stream())
+                        .flatMap(ids -> ids));
+        deadlineMillis = NO_DEADLINE;
+        return newIds.equals(listedIds) ? Step.PROCEED : prepareWrite(newIds, listedIds);
+    }
+
+    /** Returns the first IDs of {@code preferredIds}, one for each coordinator, in ascending order. */
+    private List<Long> fillList(Stream<Long> preferredIds) {
+        return Stream.concat(preferredIds.filter(id -> id != 0).distinct(), Stream.generate(() -> 0L))
+                .limit(coordinatorCount)
+                .sorted()
+                .toList();
+    }
+
+    private boolean hasQuorum(List<Long> recordedIds, int assumedCount) {
+        return Stream.of(getRequest().witnessIds(), getRequest().formerWitnessIds())
+                .filter(ids -> !ids.isEmpty())
+                .allMatch(ids -> ids.stream().filter(recordedIds::contains).count() + assumedCount > ids.size() / 2);
+    }
+
+    private Step awaitAnswers(long nowMillis) {
+        deadlineMillis = Math.min(deadlineMillis, nowMillis + TIMEOUT_MILLIS);
+        return nowMillis < deadlineMillis ? Step.WAIT : abandonEpoch();
+    }
+
+    /** Only an election can start an epoch, because its coordinator has not relied on the former one. */
+    private Step abandonEpoch() {
+        if (!isFencing) {
+            return Step.ABORT;
+        }
+        isFencing = false;
+        return prepareEpoch(new MetadataEpoch(
+                idSupplier.getAsLong(), List.of(), WitnessRequest.INITIAL.createFence(idSupplier.getAsLong())));
+    }
+
+    private Step prepareWrite(List<Long> witnessIds, List<Long> formerWitnessIds) {
+        return prepareEpoch(
+                new MetadataEpoch(epoch.id(), List.of(), getRequest().createWrite(witnessIds, formerWitnessIds)));
+    }
+
+    private Step prepareEpoch(MetadataEpoch next) {
+        epoch = next;
+        deadlineMillis = NO_DEADLINE;
+        return Step.STORE;
+    }
+
+    private WitnessRequest getRequest() {
+        return requireNonNull(epoch.request());
+    }
+}
