@@ -40,7 +40,8 @@ public final class Retention {
         long firstNumber = findFirstKeptNumber(names, rule);
         List<PointName> keptNames =
                 names.stream().filter(name -> name.number() >= firstNumber).toList();
-        if (keptNames.size() == names.size()) {
+        // An earlier pass may have failed after it had deleted the points.
+        if (keptNames.size() == names.size() && firstNumber <= archive.readFirstKeptNumber()) {
             return names;
         }
         Map<Integer, Long> firstSequences = new TreeMap<>();

@@ -223,6 +223,17 @@ class ArchiveIntegrityTest {
         assertThat(listProblems()).isEmpty();
     }
 
+    @Test
+    void nextPassRecordsAnExpirationThatCouldNotBeWritten() throws IOException {
+        for (int index = 0; index < 4; index++) {
+            writePoint(writeChain(1, 1));
+        }
+        archive.deletePointsBefore(3);
+
+        assertThat(Retention.deleteExpiredObjects(archive, SETTINGS)).hasSize(2);
+        assertThat(listProblems()).isEmpty();
+    }
+
     private void setLinkTarget(Path target) {
         try {
             Files.deleteIfExists(link);

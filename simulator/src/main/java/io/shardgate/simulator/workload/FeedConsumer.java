@@ -62,7 +62,7 @@ public final class FeedConsumer implements HistoryReader.Listener {
         try {
             openReader(names).readNewPoints();
         } catch (IOException | UncheckedIOException e) {
-            if (!store.hasOutageBegun() && oldestUsedNumber >= archive.readFirstKeptNumber()) {
+            if (!store.hasOutageBegun() && oldestUsedNumber >= names.getFirst().number()) {
                 throw new InvariantViolation("ReadableFeed", String.valueOf(e.getMessage()), e);
             }
             // The command ends if it takes an outage or the expiry of its points for damage.
