@@ -242,6 +242,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A clean stop beside a dead follower needed a forced recovery](exclusion-across-terms.md)
 - [One failure at the start of a replacement needed a forced recovery](failure-as-a-replacement-begins.md)
 - [A forced recovery duplicated a traded item, and nothing reported it](half-done-trade-is-not-named.md)
+- [A forced recovery from a clone dropped writes that its holder had logged](clone-missed-writes-with-unsaved-commit.md)
 - [No command recovered the last of three hosts](lone-survivor-recovery.md)
 - [One lost disk together with damaged stores](lost-disk-and-stores.md)
 - [After an upgrade from 0.1.0, a move needed a second recovery](lost-handoff-of-format-1.md)
@@ -284,6 +285,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [An export gave a value the deadline of another write](export-mixes-value-and-deadline.md)
 - [The feed repeated request IDs in an erasure, and lacked those of some trades](feed-had-wrong-request-ids.md)
 - [`changes` stopped at a long value that began before the backup](feed-stopped-at-unarchived-chunks.md)
+- [`backup verify` reported expired points as missing](unrecorded-expiration.md)
 - [The feed misjudged an archive that was absent or replaced](feed-misjudged-an-absent-archive.md)
 - [The feed omitted a deletion from a hash of release 0.1.0](feed-omitted-a-field-deletion.md)
 - [The feed had no event for lost writes that were never archived](feed-omitted-unarchived-losses.md)

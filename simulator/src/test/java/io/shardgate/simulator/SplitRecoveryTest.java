@@ -160,6 +160,28 @@ class SplitRecoveryTest extends SplitFixture {
     }
 
     @Test
+    void cloneOfALostParentTakesLoggedWritesWhoseCommitItsHolderHasNotSaved() {
+        incrementKey("NEW", UPPER_KEY);
+        Predicate<Envelope> isSwitchRequest =
+                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
+        Fault switchDelay = scenario.network.dropMessages(isSwitchRequest);
+        scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(0), 0, _ -> {});
+        scenario.runUntilSent(isSwitchRequest);
+        DiskImage preparedImage = survivor.getImage().createCopy();
+        String token = incrementKey("NEW", UPPER_KEY);
+        Fault lag = stopReplicationTo(survivor);
+        copyLogTo(preparedImage);
+        switchDelay.endFault();
+        scenario.runUntil(() -> fetchShardIds().contains(UPPER_ID));
+        preparedImage.deleteStore(new StoreId(0, 0));
+        survivor.replaceImage(preparedImage);
+
+        recoverFrom(survivor, lag);
+
+        assertThat(readKey(token, UPPER_KEY).toString()).endsWith(", 2]");
+    }
+
+    @Test
     void cloneReplacesALostParentThatTheSavedStateLacks() {
         incrementKey("NEW", UPPER_KEY);
         scenario.runForMillis(2_000);

@@ -47,6 +47,8 @@ final class AncestorStores {
     private static boolean isContinuedBy(StoreView store, ShardView view) {
         return view.route().shardId() == store.shardId()
                 ? view.storeMoveId() == store.storeMoveId() && store.isRetained()
-                : view.storeMoveId() == 0 && store.lastUseIndex() > 0;
+                : view.storeMoveId() == 0
+                        && store.lastUseIndex() > 0
+                        && store.storeMoveId() != StoreView.RELATED_STORE_MOVE_ID;
     }
 }

@@ -18,8 +18,10 @@ import io.shardgate.storage.state.ShardState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the coordinator what this node holds. It reads the uncommitted log for that, and changes only fetched copies. */
 final class HoldingsReporter {
@@ -106,11 +108,35 @@ final class HoldingsReporter {
         if (!data.state().getChildStores().isCopyOfParent(replica, 0)) {
             return;
         }
-        ShardState parent =
-                data.state().findShard(ShardIds.getParentId(replica.getStoreId().shardId()));
-        if (parent != null && parent.isDamaged() && parent.getSequence() > replica.getCommittedSequence()) {
+        ShardState parent = findLostParent(replica);
+        if (parent != null && parent.getSequence() > replica.getCommittedSequence()) {
             startReplay(parent, replica, data.state().getCommitIndex());
         }
+    }
+
+    private @Nullable ShardState findLostParent(ShardReplica replica) {
+        ShardState parent =
+                data.state().findShard(ShardIds.getParentId(replica.getStoreId().shardId()));
+        return parent != null && parent.isDamaged() ? parent : null;
+    }
+
+    /** A clone that has every committed write of its lost parent takes the kept ones too, once the coordinator has let them take effect. */
+    private LogProjection.MovedStore findEndOfClone(Report report, ShardReplica replica) {
+        LogProjection projection = report.projection();
+        ShardState parent = findLostParent(replica);
+        if (parent != null
+                && report.isKeptLogCertain()
+                && roles.getRole() == null
+                && parent.getSequence() <= replica.getCommittedSequence()) {
+            LogProjection.MovedStore end = Objects.requireNonNullElse(
+                    projection.findMovedStore(parent.getStoreId()),
+                    new LogProjection.MovedStore(
+                            projection.getLoggedSequence(parent.getStoreId()), projection.getIndex()));
+            if (end.sequence() > replica.getCommittedSequence()) {
+                return end;
+            }
+        }
+        return new LogProjection.MovedStore(replica.getCommittedSequence(), 0);
     }
 
     /** Returns whether the committed log has imported the writes of {@code shard} into a later store, which it no longer uses. */
@@ -179,7 +205,7 @@ final class HoldingsReporter {
                                 .map(shard -> describeShard(projection, shard))
                                 .toList(),
                         data.replicas().listReplicas().stream()
-                                .map(replica -> describeStore(projection, replica))
+                                .map(replica -> describeStore(report, replica))
                                 .toList(),
                         roles.getRole() == null
                                 ? log.getTerms().listStarts(report.keptEnd().index())
@@ -209,7 +235,8 @@ final class HoldingsReporter {
                 projection.getUniqueSequence(shard.getShardId()));
     }
 
-    private StoreView describeStore(LogProjection projection, ShardReplica replica) {
+    private StoreView describeStore(Report report, ShardReplica replica) {
+        LogProjection projection = report.projection();
         StoreId storeId = replica.getStoreId();
         // A clone may lack writes of its parent, whose own store stands for the child until the split takes effect.
         boolean isClone = storeId.isClone()
@@ -222,13 +249,14 @@ final class HoldingsReporter {
                 ? parent.getSequence()
                 : 0;
         if (data.state().getChildStores().isCopyOfParent(replica, parentSequence)) {
+            LogProjection.MovedStore end = findEndOfClone(report, replica);
             return new StoreView(
                     ShardIds.getParentId(storeId.shardId()),
                     StoreView.RELATED_STORE_MOVE_ID,
-                    replica.getCommittedSequence(),
+                    end.sequence(),
                     replica.getCommittedSequence(),
                     false,
-                    0);
+                    end.lastUseIndex());
         }
         long loggedSequence = isClone ? -1 : projection.getLoggedSequence(storeId);
         LogProjection.MovedStore moved = isClone ? null : projection.findMovedStore(storeId);
