@@ -196,6 +196,7 @@ public final class Simulation {
     }
 
     private void runFaults() {
+        players.countWrites();
         Workload workload = new Workload(cluster, players);
         if (features.hasFullTokens()) {
             workload.fillTokens();

@@ -13,7 +13,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's connection to a router, in RESP2 or RESP3 at random. Every command gets one reply, in order. */
@@ -56,6 +58,37 @@ public final class RouterConnection {
             connection.closeConnection();
             callback.accept(reply);
         });
+    }
+
+    /**
+     * Sends one {@code CALL} on a connection of its own, with the {@code options} of {@code MULTIPLEX}. Before {@code callback} gets the command's reply,
+     * {@code sequenceListener} gets its new sequence and the announced shards.
+     */
+    public static void sendCall(
+            RouterHost host,
+            List<String> options,
+            long sequence,
+            boolean isFresh,
+            String requestId,
+            List<String> command,
+            Consumer<Reply> callback,
+            BiConsumer<Long, List<Integer>> sequenceListener) {
+        List<String> call =
+                new ArrayList<>(List.of("CALL", "1", Long.toString(sequence), isFresh ? "1" : "0", requestId));
+        call.addAll(command);
+        RouterConnection connection = new RouterConnection(host);
+        Consumer<Reply> finish = reply -> {
+            connection.closeConnection();
+            callback.accept(reply);
+        };
+        connection.sendUnlessFailed(
+                Stream.concat(Stream.of("MULTIPLEX"), options.stream()).toList(),
+                finish,
+                _ -> connection.sendUnlessFailed(call, finish, reply -> {
+                    sequenceListener.accept(
+                            Long.parseLong(reply.getElement(1).getText()), connection.listAnnouncedShardIds());
+                    finish.accept(reply.getElement(2));
+                }));
     }
 
     public void sendCommand(List<String> command, Consumer<Reply> callback) {

@@ -116,6 +116,19 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                     FaultKind.SWITCH_PRIMARY),
             listVariants(MoveMessage.class, ControlEntry.class));
 
+    /** Leaves routers and members behind a split, a move or a failover, where sessions still reach them. */
+    private static final FaultProfile STALE_READERS = new FaultProfile(
+            List.of(
+                    FaultKind.ISOLATE_WITH_ROUTER,
+                    FaultKind.ISOLATE_WITH_ROUTER,
+                    FaultKind.LAG,
+                    FaultKind.STALE_ROUTER),
+            List.of(
+                    ControlEntry.Split.class,
+                    ControlEntry.Split.class,
+                    ControlEntry.Handoff.class,
+                    DataMessage.DataReply.class));
+
     private static final FaultProfile DAMAGE = new FaultProfile(
             List.of(
                     FaultKind.DAMAGE_STORE,
@@ -147,6 +160,8 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                 : settings.groupCount() == 1 || random.nextBoolean(0.25) ? FAILOVERS : MOVES;
         if (random.nextBoolean(0.25)) {
             base = IDENTITIES;
+        } else if (random.nextBoolean(0.15)) {
+            base = STALE_READERS;
         }
         List<FaultKind> kinds = new ArrayList<>();
         for (long count = random.nextLogUniform(2, base.kinds.size()); count > 0; count--) {

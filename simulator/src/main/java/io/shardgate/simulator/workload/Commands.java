@@ -1,5 +1,7 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.protocol.CallSequences;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -54,6 +56,12 @@ final class Commands {
         write.player.checkAppliedOnce(
                 write, reply.getElement(1).getElements().getLast().getText());
         return Outcome.APPLIED;
+    }
+
+    /** Returns the token of a client that has sent {@code entries}, and got the {@code newSequence} of a {@code CALL} from {@code shardId}. */
+    static String applyCallSequence(SessionToken entries, int shardId, long newSequence) {
+        SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(newSequence));
+        return (CallSequences.dropsOtherEntries(newSequence) ? raised.foldOtherEntries(shardId) : raised).toString();
     }
 
     static void countReply(SimulationContext context, String name, Reply reply) {

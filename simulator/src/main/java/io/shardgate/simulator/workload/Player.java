@@ -33,6 +33,7 @@ public final class Player {
     final String inventoryKey;
     final String bagKey;
     final String savedGameKey;
+    final String counterKey;
     final PoolTable.Pool pool;
     private final int slot;
     private final List<Write> writes = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class Player {
         inventoryKey = hashTag + ":inventory";
         bagKey = hashTag + ":bag";
         savedGameKey = hashTag + ":saved";
+        counterKey = hashTag + ":count";
     }
 
     public boolean isInShard(int otherShardId) {
@@ -181,6 +183,13 @@ public final class Player {
                         "TokenRead", "the saved game of " + this + " precedes write " + laterNumber);
             }
         });
+    }
+
+    /** Returns the value of the counter in a state with exactly the writes {@code state}. */
+    long countSessionWrites(BitSet state) {
+        return state.stream()
+                .filter(number -> writes.get(number).kind != Write.Kind.MARK)
+                .count();
     }
 
     void checkAppliedOnce(Write write, String count) {

@@ -39,6 +39,7 @@ public final class Players {
     private int poolCount;
 
     private boolean areUpgradeErrorsAccepted;
+    boolean areWritesCounted;
 
     public Players(SimulatedCluster cluster, int playersPerShard) {
         context = cluster.getContext();
@@ -75,6 +76,19 @@ public final class Players {
                 allPlayers.add(player);
             }
         }
+    }
+
+    /** Makes each later write of a session also increment its player's counter, which an {@code MGET} can read. */
+    public void countWrites() {
+        areWritesCounted = true;
+    }
+
+    List<String> createTransaction(Write write) {
+        List<List<String>> steps = write.createSteps();
+        if (areWritesCounted) {
+            steps.addFirst(List.of("INCR", write.player.counterKey));
+        }
+        return Commands.createTransaction(steps);
     }
 
     public AcceptedLosses getLosses() {

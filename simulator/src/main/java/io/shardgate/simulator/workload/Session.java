@@ -1,6 +1,5 @@
 package io.shardgate.simulator.workload;
 
-import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
@@ -14,6 +13,7 @@ import io.shardgate.simulator.workload.Player.Outcome;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +30,9 @@ public final class Session {
     private final Players players;
     /** Has an entry for each player of each shard that the session has used. */
     private final Map<Player, BitSet> requiredWrites = new LinkedHashMap<>();
+
+    /** The highest value of each player's counter that the session has read. */
+    private final Map<Player, Long> seenCounts = new HashMap<>();
 
     private String token = SessionToken.NEW;
     private boolean isMultiplexed;
@@ -75,6 +78,7 @@ public final class Session {
         Session copy = new Session(players);
         copy.token = token;
         copy.addRequiredWrites(requiredWrites);
+        copy.seenCounts.putAll(seenCounts);
         return copy;
     }
 
@@ -91,24 +95,28 @@ public final class Session {
                 BitSet required = getRequiredWrites(player);
                 required.or(Commands.checkRead(
                         player, readsAllKeys, reply, required, mustBeFresh ? "FreshRead" : "TokenRead"));
+                checkCount(player, player.countSessionWrites(required));
             }
             callback.accept(reply);
         });
     }
 
-    /** Reads the saved games of {@code readPlayers}, whose slots may differ, with one {@code MGET}. */
+    /** Reads the saved games and the counters of {@code readPlayers}, whose slots may differ, with one {@code MGET}. */
     void sendMultiSlotRead(RouterHost router, List<Player> readPlayers, Consumer<Reply> callback) {
         List<String> command = new ArrayList<>(List.of("MGET"));
         Map<Player, Map<Player, BitSet>> earlierWritesByPlayer = new LinkedHashMap<>();
         for (Player player : readPlayers) {
-            command.add(player.savedGameKey);
+            command.addAll(List.of(player.savedGameKey, player.counterKey));
             earlierWritesByPlayer.put(player, copyWritesBeforeFirstUse(player));
         }
         sendCommand(router, new Request(readPlayers.getFirst(), false, "", command), reply -> {
             if (!reply.isError()) {
                 for (int index = 0; index < readPlayers.size(); index++) {
                     Player player = readPlayers.get(index);
-                    player.checkSavedGame(reply.getElement(index), requiredWrites.getOrDefault(player, new BitSet()));
+                    player.checkSavedGame(
+                            reply.getElement(2 * index), requiredWrites.getOrDefault(player, new BitSet()));
+                    Reply counter = reply.getElement(2 * index + 1);
+                    checkCount(player, counter.isNull() ? 0 : Long.parseLong(counter.getText()));
                 }
                 earlierWritesByPlayer.forEach(this::recordShardUse);
             } else if (!isMultiplexed || !reply.hasErrorPrefix("CROSSSLOT")) {
@@ -116,6 +124,16 @@ public final class Session {
             }
             callback.accept(reply);
         });
+    }
+
+    private void checkCount(Player player, long count) {
+        long minCount = Math.max(
+                seenCounts.getOrDefault(player, 0L),
+                player.countSessionWrites(requiredWrites.getOrDefault(player, new BitSet())));
+        if (count < minCount) {
+            throw new InvariantViolation("TokenRead", player + " has count=" + count + " after minCount=" + minCount);
+        }
+        seenCounts.put(player, count);
     }
 
     /** Reads the stored reply of {@code request}, which a session has got before. */
@@ -160,7 +178,7 @@ public final class Session {
     public void sendWrite(RouterHost router, SessionWrite request, Consumer<Reply> callback) {
         Write write = request.write;
         write.player.beginAttempt(write);
-        List<String> command = Commands.createTransaction(write.createSteps());
+        List<String> command = players.createTransaction(write);
         sendCommand(router, new Request(write.player, false, request.requestId, command), reply -> {
             write.player.endAttempt(write, checkWriteReply(request, reply));
             callback.accept(reply);
@@ -175,8 +193,7 @@ public final class Session {
             Session copy = createCopy();
             Write write = request.write;
             write.player.beginAttempt(write);
-            Request command = new Request(
-                    write.player, false, request.requestId, Commands.createTransaction(write.createSteps()));
+            Request command = new Request(write.player, false, request.requestId, players.createTransaction(write));
             connection.sendCommand(createSessionArguments(command), reply -> {
                 write.player.endAttempt(write, copy.checkWriteReply(request, copy.takeToken(reply)));
                 if (--remainingCount[0] == 0) {
@@ -196,6 +213,7 @@ public final class Session {
             } else {
                 token = reply.getText();
                 addRequiredWrites(merged.requiredWrites);
+                merged.seenCounts.forEach((player, count) -> seenCounts.merge(player, count, Math::max));
             }
             callback.accept(reply);
         });
@@ -267,7 +285,6 @@ public final class Session {
     /** Sends the shard's entry in place of the token, and raises it by the reply, as the client library does. */
     private void sendCall(RouterHost router, Request request, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
-        String sequence = Long.toString(entries.findMaxSequence(request.player::isInShard));
         // The client of release 0.2.0 cannot import the entry of a child.
         boolean isFolding = isReleasedClient
                 && entries.findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) == SessionToken.NO_SEQUENCE;
@@ -275,27 +292,16 @@ public final class Session {
         int knownShardId = ShardIds.streamPath(players.findSmallestShardId(request.player))
                 .filter(shardId -> entries.getSequence(shardId) != SessionToken.NO_SEQUENCE)
                 .reduce(request.player.shardId, Math::max);
-        List<String> arguments =
-                new ArrayList<>(List.of("CALL", "1", sequence, request.isFresh ? "1" : "0", request.requestId));
-        arguments.addAll(request.command);
-        RouterConnection connection = new RouterConnection(router);
-        Consumer<Reply> finish = reply -> {
-            connection.closeConnection();
-            callback.accept(reply);
-        };
-        connection.sendUnlessFailed(
-                isFolding ? List.of("MULTIPLEX", "POOLS") : List.of("MULTIPLEX", "POOLS", "TRANSACTIONS", "SPLITS"),
-                finish,
-                _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
-                    long encodedSequence = Long.parseLong(reply.getElement(1).getText());
-                    int shardId = connection.listAnnouncedShardIds().stream().reduce(knownShardId, Math::max);
-                    SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
-                    token = (CallSequences.dropsOtherEntries(encodedSequence)
-                                    ? raised.foldOtherEntries(shardId)
-                                    : raised)
-                            .toString();
-                    finish.accept(reply.getElement(2));
-                }));
+        RouterConnection.sendCall(
+                router,
+                isFolding ? List.of("POOLS") : List.of("POOLS", "TRANSACTIONS", "SPLITS"),
+                entries.findMaxSequence(request.player::isInShard),
+                request.isFresh,
+                request.requestId,
+                request.command,
+                callback,
+                (newSequence, announcedShardIds) -> token = Commands.applyCallSequence(
+                        entries, announcedShardIds.stream().reduce(knownShardId, Math::max), newSequence));
     }
 
     /** A logged split may be uncommitted. The token then has the entry of the parent, which must also cover the sibling's {@code earlierWrites}. */

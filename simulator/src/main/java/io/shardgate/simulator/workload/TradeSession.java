@@ -2,7 +2,6 @@ package io.shardgate.simulator.workload;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -10,28 +9,43 @@ import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.runtime.SeededRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A token, and the trades that every read with it must reflect on all shards (P7). It runs one request at a time. */
 final class TradeSession {
+    enum Client {
+        TOKENS,
+        /** Its {@code CALL} carries one entry and records no participants, so it cannot detect every forced recovery. */
+        TOKENS_AND_CALLS,
+        /** It sends neither {@code TRANSACTIONS} nor {@code SPLITS}. */
+        RELEASED
+    }
+
     final BitSet seenTrades = new BitSet();
 
     /** The trades whose reply has given this session an entry of each of their shards. */
     final BitSet ownTrades = new BitSet();
 
     private final SeededRandom random;
-    private final boolean usesCalls;
+    private final Client client;
+
+    /** The highest reply of each root shard, which the Java client of release 0.2.0 keeps in place of a token. */
+    private final Map<Integer, Long> sequencesByRootId = new HashMap<>();
+
     private String token = SessionToken.NEW;
 
-    /** This class's {@code CALL} carries one entry and records no participants, so it cannot detect every forced recovery. */
-    TradeSession(SeededRandom random, boolean usesCalls) {
+    TradeSession(SeededRandom random) {
         this.random = random;
-        this.usesCalls = usesCalls;
+        client = random.nextBoolean()
+                ? Client.TOKENS
+                : random.chooseElement(List.of(Client.TOKENS_AND_CALLS, Client.RELEASED));
     }
 
     boolean usesCalls() {
-        return usesCalls;
+        return client != Client.TOKENS;
     }
 
     /** Merges this session's token with that of a branch which has used no shard. */
@@ -44,7 +58,19 @@ final class TradeSession {
 
     /** {@code requestId} is empty for a read, and {@code home} has the command's first key. */
     void sendCommand(RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
-        if (usesCalls && !token.equals(SessionToken.NEW) && random.nextBoolean(0.3)) {
+        if (client == Client.RELEASED) {
+            long sequence = sequencesByRootId.getOrDefault(home.shardId, SessionToken.NO_SEQUENCE);
+            RouterConnection.sendCall(
+                    router,
+                    List.of("POOLS"),
+                    sequence,
+                    false,
+                    requestId,
+                    command,
+                    callback,
+                    (newSequence, _) -> sequencesByRootId.merge(home.shardId, newSequence, Math::max));
+            return;
+        } else if (usesCalls() && !token.equals(SessionToken.NEW) && random.nextBoolean(0.3)) {
             sendCall(router, home, requestId, command, callback);
             return;
         }
@@ -60,28 +86,17 @@ final class TradeSession {
     private void sendCall(
             RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(US_ASCII));
-        List<String> arguments = new ArrayList<>(
-                List.of("CALL", "1", Long.toString(entries.findMaxSequence(home::isInShard)), "0", requestId));
-        arguments.addAll(command);
-        RouterConnection connection = new RouterConnection(router);
-        Consumer<Reply> finish = reply -> {
-            connection.closeConnection();
-            callback.accept(reply);
-        };
-        connection.sendUnlessFailed(
-                List.of("MULTIPLEX", "POOLS", "TRANSACTIONS", "SPLITS"),
-                finish,
-                _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
-                    long encodedSequence = Long.parseLong(reply.getElement(1).getText());
-                    int shardId = connection.listAnnouncedShardIds().stream()
-                            .filter(home::isInShard)
-                            .reduce(home.shardId, Math::max);
-                    SessionToken raised = entries.raiseEntry(shardId, CallSequences.decodeSequence(encodedSequence));
-                    token = (CallSequences.dropsOtherEntries(encodedSequence)
-                                    ? raised.foldOtherEntries(shardId)
-                                    : raised)
-                            .toString();
-                    finish.accept(reply.getElement(2));
-                }));
+        RouterConnection.sendCall(
+                router,
+                List.of("POOLS", "TRANSACTIONS", "SPLITS"),
+                entries.findMaxSequence(home::isInShard),
+                false,
+                requestId,
+                command,
+                callback,
+                (newSequence, announcedShardIds) -> token = Commands.applyCallSequence(
+                        entries,
+                        announcedShardIds.stream().filter(home::isInShard).reduce(home.shardId, Math::max),
+                        newSequence));
     }
 }

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An open loop of checked trades between the players, and of reads of their wallets and gifts. */
 public final class TradeWorkload implements FeatureLoad {
@@ -156,11 +157,22 @@ public final class TradeWorkload implements FeatureLoad {
                 .distinct()
                 .toList()) {
             List<Reply> replies = new ArrayList<>();
-            session.sendCommand(chooseRouter(), trader, "", createWalletRead(trader), replies::add);
+            Player first = random.chooseElement(chooseTraders());
+            List<String> command = Commands.createTransaction(Stream.of(first, trader)
+                    .map(TradeWorkload::createWalletRead)
+                    .toList());
+            session.sendCommand(chooseRouter(), first, "", command, replies::add);
             context.scheduler().runUntil(() -> !replies.isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
             Commands.countReply(context, "ownTradeRead", replies.getFirst());
             if (!replies.getFirst().isError()) {
-                ledger.checkOwnTrades(trader, replies.getFirst().getFields().keySet(), session.ownTrades);
+                ledger.checkOwnTrades(
+                        trader,
+                        replies.getFirst()
+                                .getElement(1)
+                                .getElement(1)
+                                .getFields()
+                                .keySet(),
+                        session.ownTrades);
             }
         }
     }
@@ -180,7 +192,7 @@ public final class TradeWorkload implements FeatureLoad {
         }
         runningCount++;
         TradeSession session = idleSessions.size() < 3
-                ? new TradeSession(random, random.nextBoolean())
+                ? new TradeSession(random)
                 : idleSessions.remove(random.nextInt(idleSessions.size()));
         Trade earlier = ledger.trades.isEmpty() ? null : random.chooseElement(ledger.trades);
         if (earlier != null && !earlier.requestId.isEmpty() && random.nextBoolean(0.1)) {

@@ -159,13 +159,6 @@ public final class Workload {
         } else if (random.nextBoolean(writeProbability)) {
             sentWrites.add(createWrite(player));
             sendWrite(session, sentWrites.getLast(), "write");
-        } else if (random.nextBoolean(0.15)) {
-            Player other = random.chooseElement(
-                    random.nextBoolean(0.7) ? players.getShardPlayers(player.shardId) : players.getAllPlayers());
-            session.sendMultiSlotRead(
-                    chooseRouter(),
-                    List.of(other, player),
-                    reply -> endSessionOperation(session, player, "multiSlotRead", reply));
         } else {
             sendRead(session, player);
         }
@@ -230,6 +223,15 @@ public final class Workload {
     }
 
     private void sendRead(Session session, Player player) {
+        if (players.areWritesCounted && random.nextBoolean(0.25)) {
+            Player other = random.chooseElement(
+                    random.nextBoolean(0.7) ? players.getShardPlayers(player.shardId) : players.getAllPlayers());
+            session.sendMultiSlotRead(
+                    chooseRouter(),
+                    List.of(other, player),
+                    reply -> endSessionOperation(session, player, "multiSlotRead", reply));
+            return;
+        }
         session.sendRead(
                 chooseRouter(),
                 player,
@@ -242,6 +244,7 @@ public final class Workload {
     private void endSessionOperation(Session session, Player player, String name, Reply reply) {
         Commands.countReply(context, name, reply);
         if (!isStopped && !reply.isError() && random.nextBoolean(0.3)) {
+            session.setMultiplexed(random.nextBoolean(0.3));
             sendRead(random.nextBoolean(0.7) ? session : new Session(players), player);
             return;
         }
