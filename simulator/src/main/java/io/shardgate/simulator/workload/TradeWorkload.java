@@ -1,16 +1,21 @@
 package io.shardgate.simulator.workload;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -199,24 +204,27 @@ public final class TradeWorkload implements FeatureLoad {
             sendTrade(session, earlier);
         } else if (random.nextBoolean(0.05)) {
             session.mergeEmptyBranch(chooseRouter(), () -> endOperation(session, chooseTraders()));
+        } else if (random.nextBoolean(0.1)) {
+            sendObservedTrade(session);
         } else if (random.nextBoolean(0.55)) {
-            sendTrade(session, createTrade());
+            sendTrade(
+                    session,
+                    createTrade(random.chooseElement(
+                            List.of("", "trade" + ledger.trades.size(), players.generateExpiringId()))));
         } else {
             sendRead(session, chooseTraders());
         }
     }
 
-    private Trade createTrade() {
+    private Trade createTrade(String requestId) {
         List<Player> traders = chooseTraders();
         Player payer = traders.getFirst();
         List<Trade> gifts = ledger.copyConfirmedTrades().stream()
                 .mapToObj(ledger.trades::get)
                 .filter(trade -> trade.payees.getFirst().equals(payer))
                 .toList();
-        int number = ledger.trades.size();
-        String requestId = random.chooseElement(List.of("", "trade" + number, players.generateExpiringId()));
         ledger.trades.add(new Trade(
-                number,
+                ledger.trades.size(),
                 payer,
                 traders.subList(1, traders.size()),
                 random.nextInt(1, 60),
@@ -241,9 +249,7 @@ public final class TradeWorkload implements FeatureLoad {
                     session.ownTrades.set(trade.number);
                 }
             }
-            if (!reply.isError() && random.nextBoolean(0.3)) {
-                sendNote(random.chooseElement(trade.listTraders()));
-            }
+
             if (reply.isError() && !trade.requestId.isEmpty() && !isStopped && random.nextBoolean(0.6)) {
                 context.scheduler()
                         .scheduleAction(
@@ -268,20 +274,43 @@ public final class TradeWorkload implements FeatureLoad {
         return isRefused;
     }
 
-    /** Writes a key in the slot of a wallet. No trade locks it, so the write can overtake a resolution. */
-    private void sendNote(Player trader) {
-        earlierTradesByNote.add(ledger.copyConfirmedTrades());
-        List<String> command = List.of("SET", getNoteKey(trader), Integer.toString(earlierTradesByNote.size() - 1));
-        RouterConnection.sendSingleCommand(chooseRouter(), command, reply -> {
-            if (!reply.isError() && !isStopped && !idleSessions.isEmpty()) {
-                runningCount++;
-                sendSlotRead(idleSessions.remove(random.nextInt(idleSessions.size())), trader);
-            }
+    /**
+     * The session reads a participant's slot before and after another client's trade, so its token precedes the lock. In between, that client
+     * writes a note in the slot. No trade locks it, so it overtakes the resolution, which is delayed.
+     */
+    private void sendObservedTrade(TradeSession session) {
+        Trade trade = createTrade("");
+        Player participant = trade.listTraders().stream()
+                .filter(trader -> !trader.equals(trade.getHome()))
+                .findFirst()
+                .orElseThrow();
+        sendSlotRead(session, participant, () -> {
+            Fault delay = cluster.getNetwork()
+                    .holdMessages(envelope -> envelope.message() instanceof DataRequest request
+                            && CommandTable.findType(request.arguments()[0]) == CommandType.TXNRESOLVE
+                            && new String(request.arguments()[1], US_ASCII).startsWith(participant.hashTag));
+            context.scheduler()
+                    .scheduleAction(
+                            random.nextLogUniform(Durations.MILLISECOND, 200 * Durations.MILLISECOND), delay::endFault);
+            trade.openAttemptCount++;
+            RouterConnection.sendSingleCommand(
+                    chooseRouter(), Commands.createTransaction(trade.createSteps()), reply -> {
+                        ledger.checkReply(trade, reply);
+                        earlierTradesByNote.add(ledger.copyConfirmedTrades());
+                        RouterConnection.sendSingleCommand(
+                                chooseRouter(),
+                                List.of(
+                                        "SET",
+                                        getNoteKey(participant),
+                                        Integer.toString(earlierTradesByNote.size() - 1)),
+                                _ -> sendSlotRead(
+                                        session, participant, () -> endOperation(session, trade.listTraders())));
+                    });
         });
     }
 
     /** The reply must be a state that the slot has had: its wallet has each trade that precedes its note. */
-    private void sendSlotRead(TradeSession session, Player trader) {
+    private void sendSlotRead(TradeSession session, Player trader, Runnable callback) {
         List<String> command =
                 Commands.createTransaction(List.of(createWalletRead(trader), List.of("GET", getNoteKey(trader))));
         session.sendCommand(chooseRouter(), trader, "", command, reply -> {
@@ -302,7 +331,7 @@ public final class TradeWorkload implements FeatureLoad {
                             "StateOfSlot");
                 }
             }
-            endOperation(session, List.of(trader));
+            callback.run();
         });
     }
 
