@@ -11,7 +11,14 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A former primary returned an erased player's stored reply](former-primary-returned-erased-reply.md)
 - [A retry after `ERASETAG` shared the reply of an earlier retry](joined-retry-returned-erased-reply.md)
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
+- [A router gave an erased reply to a call that had joined its original](joined-call-returns-erased-reply.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
+- [An evicted entry hides a lost write (open)](evicted-entry-hides-lost-write.md)
+- [A request ID from the future could not be cancelled](future-request-id-cannot-be-cancelled.md)
+- [A forced recovery refused the folded entry of a kept write (partly open)](kept-write-refused-after-fold.md)
+- [A router's clock hid a forced recovery from a client without `SPLITS`](router-clock-hides-recovery.md)
+- [A slow `CALL` that reads a changing key never succeeds (open)](slow-call-of-changing-key.md)
+- [After a syntax error, a library of 0.3.0 erased a folded entry](syntax-error-erases-folded-entry.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
 - [A repeated `DEL` with reordered keys ran again after `ERASETAG`](reordered-delete-after-erasure.md)
 - [A repeated `DEL` with reordered keys ran again](reordered-delete-runs-twice.md)
@@ -51,7 +58,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Late writes that no stall check saw](late-write-after-short-stall.md)
 - [Many pipelines of large values get errors](many-pipelines-of-large-values.md)
 - [The memory of requests below 16 KiB](memory-of-small-requests.md)
-- [`TOKENMERGE` with a token from after a forced recovery hides a lost write (open)](merge-with-later-token-hides-lost-write.md)
+- [`TOKENMERGE` with a token from after a forced recovery hides a lost write](merge-with-later-token-hides-lost-write.md)
 - [Migrating connections ended a router](migration-copies-floors.md)
 - [Pipelined MGETs waited for one timeout after another](multi-slot-reads-in-outage.md)
 - [An oversized request got two replies](oversized-request-answered-twice.md)
@@ -66,7 +73,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Finished commands filled a router's heap](retained-last-command.md)
 - [A retried unlock overtook a refused save](retry-overtakes-refused-save.md)
 - [A refused save held no slot in a connection's second outage](second-outage-starts-no-hold.md)
-- [Open: `SIGTERM` can cut a pipeline that is still arriving](sigterm-cuts-arriving-pipeline.md)
+- [Limit: `SIGTERM` can cut a pipeline that is still arriving](sigterm-cuts-arriving-pipeline.md)
 - [`SIGTERM` dropped the input in a router's socket](sigterm-dropped-socket-input.md)
 - [The simulated client recorded a child's entry under its root](simulated-client-misfiled-an-entry.md)
 - [A slow write of a closed connection overwrote a newer value](slow-execution-of-a-closed-write.md)
@@ -76,6 +83,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A write that got `TIMEOUT` replaced a later write of its connection](timed-out-resend-overtook-later-write.md)
 - [Refusals without a shard map were not counted](uncounted-refusals-without-map.md)
 - [An unlock ran behind a skipped save whose error was unsent](unlock-behind-skipped-save.md)
+- [A delayed unlock ran behind a save that was cancelled after its `TIMEOUT`](unlock-behind-cancelled-save.md)
+- [A close for memory made ioredis run `EXEC` without its `WATCH`](evicted-watch-loses-update.md)
+- [Writes with large replies closed their connection again and again](large-replies-close-connection.md)
 - [Unread replies ended a router](unread-replies-end-router.md)
 - [Writes behind slowly read replies overwrote newer values](writes-behind-a-slow-reader.md)
 - [Writes that waited for a slow write made other players' writes fail](writes-behind-a-slow-write.md)
@@ -97,6 +107,10 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Writes of another field made a large write fail](large-write-overtaken-on-another-field.md)
 - [A read-only transaction returned half of many trades](late-vote-splits-view.md)
 - [One fast clock misdated writes and extended locks, and a network delay shortened them](later-of-two-clocks-misdates-writes.md)
+- [After a failover, one fast clock extended every lock](late-deadlines-after-failover.md)
+- [A primary that was slightly behind set early deadlines](early-deadline-of-a-slow-primary.md)
+- [Without a majority of clocks, the coordinator misdated restore points](points-without-a-clock-majority.md)
+- [A follower with a slow clock returned expired keys](slow-follower-returns-expired-key.md)
 - [A long write beside other players' writes](long-write-beside-other-writes.md)
 - [New commands before `cluster upgrade` gave wrong answers to their retries](new-commands-before-upgrade.md)
 - [Trades that waited for a down home saturated a healthy group](overdue-intents-saturate-group.md)
@@ -109,8 +123,13 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
 - [The retry of an applied trade got `TOOLARGE`](retried-trade-gets-toolarge.md)
 - [After the retry of a trade, a session saw half of another](retried-trade-hides-a-later-trade.md)
-- [The token of a retried trade missed a participant's lost part (partly open)](retried-trade-omits-participant.md)
+- [The token of a retried trade missed a participant's lost part](retried-trade-omits-participant.md)
 - [One `SCAN` lists a long hash tag](scan-of-a-long-hash-tag.md)
+- [The receipt example paid a grant of 0.3.0 again after an erasure](earlier-grant-repeats-after-erasure.md)
+- [A pipelined read missed the resent trade ahead of it](pipelined-read-misses-resent-trade.md)
+- [A read-only transaction never took locks again after one refusal](read-transaction-never-locks-again.md)
+- [A token read waited for a later lock of a trade through its router](token-read-waits-for-undecided-trade.md)
+- [The list of half-done trades hid its gaps, and damaged binary keys](trade-check-report-misleads.md)
 - [The list of half-done trades includes lost parts that only read](trade-check-lists-read-only-part.md)
 - [The list of half-done trades omits a side that was lost with the home](trade-check-omits-third-side.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)
