@@ -51,3 +51,6 @@ ended at 1.156. Balancing had ended between its two thresholds, 1.1 and 1.2.
 | For one cooldown (chosen) | All balancer tests pass |
 
 The last value was chosen by these tests. A load that settles below 1.2 times the mean by itself still starts no move, so 1.15 is not guaranteed.
+
+Seven seeds for each of the test's three clusters later ended with means between 1.01 and 1.14, and no sample above 1.20. One had 16 shards in three groups, one more than the test allows.
+The test now also bounds each sample by 1.25, and runs two further seeds and clusters against the documented 1.2.

@@ -7,6 +7,7 @@ import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.protocol.Slots;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.RouterConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.DoubleSummaryStatistics;
@@ -25,10 +26,11 @@ class LoadSplitTest {
     private int operationCount;
     private boolean isLoadStopped;
 
+    /** The balancer was tuned with seed 1. For any seed, it promises only the ratio at which it starts. */
     @ParameterizedTest
-    @CsvSource({"2, 2", "3, 6", "5, 5"})
-    void hotShardIsSplitAndSpreadOverAllGroups(int groupCount, int shardCount) {
-        startLoad(groupCount, shardCount, 1_000);
+    @CsvSource({"1, 2, 2, 1.15", "1, 3, 6, 1.15", "1, 5, 5, 1.15", "101, 3, 3, 1.2", "102, 4, 4, 1.2"})
+    void hotShardIsSplitAndSpreadOverAllGroups(long seed, int groupCount, int shardCount, double maxMeanImbalance) {
+        startLoad(seed, groupCount, shardCount, 1_000);
 
         scenario.runForMillis(150_000);
         ClusterStatus balanced = scenario.cluster.fetchStatus();
@@ -40,7 +42,8 @@ class LoadSplitTest {
         }
         ClusterStatus later = scenario.cluster.fetchStatus();
 
-        assertThat(imbalances.getAverage()).isLessThan(1.15);
+        assertThat(imbalances.getAverage()).isLessThan(maxMeanImbalance);
+        assertThat(imbalances.getMax()).isLessThan(1.25);
         assertThat(later.shards()).hasSameSizeAs(balanced.shards()).hasSizeBetween(shardCount + 1, 5 * groupCount);
         assertThat(later.moves()).hasSameSizeAs(balanced.moves());
         isLoadStopped = true;
@@ -49,15 +52,15 @@ class LoadSplitTest {
 
     @Test
     void shardWithOneHotKeyIsSplitOnlyThreeTimes() {
-        startLoad(2, 2, 1);
+        startLoad(1, 2, 2, 1);
 
         scenario.runForMillis(200_000);
 
         assertThat(scenario.cluster.fetchStatus().shards()).hasSize(2 + 3);
     }
 
-    private void startLoad(int groupCount, int shardCount, int hotKeyCount) {
-        scenario = new Scenario(groupCount, shardCount);
+    private void startLoad(long seed, int groupCount, int shardCount, int hotKeyCount) {
+        scenario = new Scenario(seed, ClusterSettings.createDefault(groupCount, 2, shardCount));
         hotKeys = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> "key:" + index)
                 .filter(key ->

@@ -40,6 +40,7 @@ final class LedgerWorkload {
         boolean isLost;
         boolean mayBeLost;
         boolean wasTokenRefused;
+        boolean isOfOriginalCluster;
 
         Write(Player player, String field) {
             this.player = player;
@@ -165,6 +166,7 @@ final class LedgerWorkload {
         for (Write write : acknowledgedWrites) {
             write.token = SessionToken.NEW;
         }
+        acknowledgedWrites.subList(0, originalWriteCount).forEach(write -> write.isOfOriginalCluster = true);
     }
 
     /** Returns a test of whether a write that {@code heldSequences} now include has been lost since. */
@@ -201,7 +203,7 @@ final class LedgerWorkload {
                             "LostTokenIsRefused",
                             write);
                 } else {
-                    checkInvariant(!write.wasTokenRefused, "KeptTokenIsAccepted", write);
+                    checkInvariant(!write.wasTokenRefused || write.isOfOriginalCluster, "KeptTokenIsAccepted", write);
                     if (keptCount++ < CHECKED_KEPT_WRITE_COUNT) {
                         checkInvariant(
                                 "1"

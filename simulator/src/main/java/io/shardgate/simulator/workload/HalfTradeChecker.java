@@ -90,7 +90,7 @@ final class HalfTradeChecker implements NetworkObserver {
             boolean mayHaveRunTwice =
                     ledger.mayHaveLostHome(trade) && Collections.frequency(tradesByAttemptId.values(), trade) > 1;
             boolean isListed = listedTrades.contains(trade);
-            if (isHalfDone != isListed && !(isListed && mayHaveRunTwice) && !tradesBeforeReceipts.contains(trade)) {
+            if (isHalfDone != isListed && !(isListed ? mayHaveRunTwice : tradesBeforeReceipts.contains(trade))) {
                 throw new InvariantViolation(
                         "HalfDoneTradesAreListed", "isListed=" + isListed + " with counts=" + counts + " of " + trade);
             }

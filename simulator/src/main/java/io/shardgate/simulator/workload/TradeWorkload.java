@@ -244,8 +244,7 @@ public final class TradeWorkload implements FeatureLoad {
             }
             if (ledger.checkReply(trade, reply) && !trade.requestId.isEmpty()) {
                 session.seenTrades.set(trade.number);
-                // A known issue: a retry after a participant's forced recovery gives an entry that this shard accepts.
-                if (!session.usesCalls() && !ledger.mayHaveLostPart(trade)) {
+                if (!session.usesCalls()) {
                     session.ownTrades.set(trade.number);
                 }
             }

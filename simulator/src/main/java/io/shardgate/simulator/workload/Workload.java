@@ -11,6 +11,7 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** An open loop of random, checked operations. Bursts concentrate the operations around faults and moves. */
 public final class Workload {
@@ -212,6 +213,9 @@ public final class Workload {
     /** A write that is abandoned after TRYAGAIN shows whether that attempt really is never applied. */
     private void sendWrite(Session session, SessionWrite request, String name) {
         session.sendWrite(chooseRouter(), request, reply -> {
+            if (!reply.isError() && !isStopped && !cluster.getSplitShardIds().isEmpty() && random.nextBoolean(0.3)) {
+                readOnEachRouter(session, request.write.player);
+            }
             if (reply.isError() && !reply.hasErrorPrefix("REQIDEXPIRED") && !isStopped && random.nextBoolean(0.6)) {
                 Commands.countReply(context, name, reply);
                 long delayNanos = random.nextLogUniform(MICROSECOND, 300 * MILLISECOND);
@@ -222,22 +226,33 @@ public final class Workload {
         });
     }
 
+    /** One of the routers may have missed a split that the token names. */
+    private void readOnEachRouter(Session session, Player player) {
+        for (RouterHost router : cluster.getRouters()) {
+            Session copy = session.createCopy();
+            copy.setMultiplexed(random.nextBoolean(0.3));
+            sendRead(router, copy, player, (name, reply) -> Commands.countReply(context, name, reply));
+        }
+    }
+
     private void sendRead(Session session, Player player) {
+        sendRead(chooseRouter(), session, player, (name, reply) -> endSessionOperation(session, player, name, reply));
+    }
+
+    /** {@code callback} also gets the name of the chosen kind of read. */
+    private void sendRead(RouterHost router, Session session, Player player, BiConsumer<String, Reply> callback) {
         if (players.areWritesCounted && random.nextBoolean(0.25)) {
             Player other = random.chooseElement(
                     random.nextBoolean(0.7) ? players.getShardPlayers(player.shardId) : players.getAllPlayers());
-            session.sendMultiSlotRead(
-                    chooseRouter(),
-                    List.of(other, player),
-                    reply -> endSessionOperation(session, player, "multiSlotRead", reply));
+            session.sendMultiSlotRead(router, List.of(other, player), reply -> callback.accept("multiSlotRead", reply));
             return;
         }
         session.sendRead(
-                chooseRouter(),
+                router,
                 player,
                 random.nextBoolean(0.4),
                 random.nextBoolean(0.2),
-                reply -> endSessionOperation(session, player, "read", reply));
+                reply -> callback.accept("read", reply));
     }
 
     /** A read that directly follows a reply is the most likely to find a replica that is behind. */
