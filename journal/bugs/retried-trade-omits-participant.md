@@ -19,3 +19,6 @@ the vote and the session's entry. An exact entry would need no question, but wou
 **Cost.** 14 bytes for each participant in a record. `GETREPLY` takes a second round trip on a shard with trades, and in a recovered cluster two more, with a search for a key of each slot.
 
 **Test.** `TradeRecoveryTest`.
+
+**Below level 5.** The simulator's seeds with an upgrade then showed that a retry whose participants did vote still recorded those new votes, and so hid the loss. It now always records sequence 0.
+That costs a `BADTOKEN` on a participant that has ever been recovered. `TradeRetryBeforeUpgradeTest` shows it.

@@ -78,7 +78,7 @@ final class WriteTransaction {
             if (CommitCommands.isRetryError(result.reply())) {
                 callback.accept(failure);
             } else if (result.status() == Status.DUPLICATE) {
-                completeDuplicate(List.of(), result);
+                completeDuplicate(result);
             } else {
                 callback.accept(result.asTransactionResult(List.of()));
             }
@@ -131,26 +131,20 @@ final class WriteTransaction {
         if (CommitCommands.isRetryError(reply)) {
             attempts.scheduleRetry(reply, this::startAttempt);
         } else if (result.status() == Status.DUPLICATE) {
-            completeDuplicate(votes, result.withReply(reply));
+            completeDuplicate(result.withReply(reply));
         } else {
             callback.accept(result.withReply(reply).asTransactionResult(votes));
         }
     }
 
-    /**
-     * A record from below format level 5 lacks the original votes. {@code votes} may follow later transactions, so the session may record
-     * them only beside a newer sequence of the home than the stored reply's.
-     */
-    private void completeDuplicate(List<CallResult> votes, CallResult stored) {
+    /** A record from below format level 5 lacks the original votes. The retry's own would hide a forced recovery between the two. */
+    private void completeDuplicate(CallResult stored) {
         storedReplies.addParticipants(
                 attempts.request,
                 requireNonNull(attempts.request.requestId()),
                 stored,
                 callback,
-                current -> callback.accept(
-                        current.isError() || votes.isEmpty()
-                                ? addUnknownParticipants(stored)
-                                : current.withReply(stored.reply()).asTransactionResult(votes)));
+                _ -> callback.accept(addUnknownParticipants(stored)));
     }
 
     /**

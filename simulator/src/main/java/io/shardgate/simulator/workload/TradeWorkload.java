@@ -283,7 +283,8 @@ public final class TradeWorkload implements FeatureLoad {
                 .filter(trader -> !trader.equals(trade.getHome()))
                 .findFirst()
                 .orElseThrow();
-        sendSlotRead(session, participant, () -> { Fault delay = cluster.getNetwork()
+        sendSlotRead(session, participant, () -> {
+            Fault delay = cluster.getNetwork()
                     .holdMessages(envelope -> envelope.message() instanceof DataRequest request
                             && CommandTable.findType(request.arguments()[0]) == CommandType.TXNRESOLVE
                             && new String(request.arguments()[1], US_ASCII).startsWith(participant.hashTag));
@@ -309,10 +310,10 @@ public final class TradeWorkload implements FeatureLoad {
 
     /** The reply must be a state that the slot has had: its wallet has each trade that precedes its note. */
     private void sendSlotRead(TradeSession session, Player trader, Runnable callback) {
-if (isStopped) {
-callback.run();
-return;
-}
+        if (isStopped) {
+            callback.run();
+            return;
+        }
         List<String> command =
                 Commands.createTransaction(List.of(createWalletRead(trader), List.of("GET", getNoteKey(trader))));
         session.sendCommand(chooseRouter(), trader, "", command, reply -> {
