@@ -16,6 +16,7 @@ record Features(
         boolean hasBackup,
         boolean hasForcedRecoveries,
         boolean hasDirectoryRestore,
+        boolean hasGroupReplacement,
         boolean hasBalancer,
         boolean hasThirdCopyBatching,
         int initialFormatLevel) {
@@ -28,6 +29,7 @@ record Features(
                 random.nextBoolean(0.33),
                 random.nextBoolean(0.11),
                 random.nextBoolean(0.07),
+                random.nextBoolean(0.05),
                 random.nextBoolean(0.12),
                 random.nextBoolean(0.14),
                 random.nextBoolean(0.2)

@@ -118,7 +118,7 @@ public final class Simulation {
 
     /** Returns whether the seed needs clients whose checks hold although writes are lost or tokens are refused. */
     private boolean usesLedgers() {
-        return features.hasForcedRecoveries() || features.hasDirectoryRestore();
+        return features.hasForcedRecoveries() || features.hasDirectoryRestore() || features.hasGroupReplacement();
     }
 
     private void configureHosts() {
@@ -188,9 +188,12 @@ public final class Simulation {
             players.getLosses().endLosses();
         }
         upgrade.waitUntilUpgraded();
+        if (features.hasGroupReplacement()) {
+            recovery.runGroupReplacement();
+        }
         checkBackup();
         // Most of these seeds would otherwise restore no traces of a forced recovery.
-        if (features.hasDirectoryRestore() || random.nextBoolean()) {
+        if (!features.hasGroupReplacement() && (features.hasDirectoryRestore() || random.nextBoolean())) {
             recovery.runRestore();
         }
     }

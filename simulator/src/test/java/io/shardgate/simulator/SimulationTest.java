@@ -44,6 +44,8 @@ class SimulationTest {
             "upgrade.fromLevel3",
             "upgrade.fromLevel4",
             "admin.RebalanceGroups.Done",
+            "admin.RemoveGroup.Done",
+            "balancer.split",
             "archive.lateWrite",
             "archive.unmountedCall",
             "feed.comparedTag",

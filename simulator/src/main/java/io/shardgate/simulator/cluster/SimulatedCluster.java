@@ -89,6 +89,13 @@ public final class SimulatedCluster {
         hosts.addAll(routers);
     }
 
+    /** Adds the stopped hosts of a further group, at the locations of {@code neighbors}. */
+    public List<StorageHost> addGroupHosts(List<StorageHost> neighbors) {
+        groups.add(new ArrayList<>());
+        neighbors.forEach(neighbor -> addStorageHost(groups.size() - 1).setLocation(neighbor.getLocation()));
+        return groups.getLast();
+    }
+
     /** Adds a stopped host with an empty disk, which can replace a member of {@code groupId}. */
     public StorageHost addStorageHost(int groupId) {
         StorageHost host = new StorageHost(

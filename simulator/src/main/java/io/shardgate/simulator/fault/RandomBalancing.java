@@ -4,11 +4,15 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.simulator.cluster.AdminHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Makes the balancer move shards during the faults, which last for less time than it measures before a move. */
 public final class RandomBalancing {
@@ -31,6 +35,7 @@ public final class RandomBalancing {
             cluster.runCommand(new AdminCommand.CancelDrain(0), AdminResult.Done.class);
         }
         context.scheduler().runFor(20 * SECOND);
+        countAutomaticSplits(cluster);
         AdminCommand start = new AdminCommand.SetBalancer(true);
         context.recordEvent("balancer.started", cluster.runCommand(start, AdminResult.Balancer.class));
         for (int index = 0; index < COMMAND_COUNT; index++) {
@@ -46,5 +51,19 @@ public final class RandomBalancing {
                             () -> admin.sendCommand(
                                     command, 2 * SECOND, result -> admin.recordResult(command, result)));
         }
+    }
+
+    private static void countAutomaticSplits(SimulatedCluster cluster) {
+        Set<Integer> knownShardIds = new HashSet<>();
+        cluster.getNetwork().addObserver(envelope -> {
+            if (envelope.message() instanceof AdminRequest request
+                    && request.command() instanceof AdminCommand.SplitShard split) {
+                knownShardIds.add(split.shardId());
+            } else if (envelope.message() instanceof ControlMessage.SplitRequest request
+                    && request.isSwitchDue()
+                    && knownShardIds.add(request.route().shardId())) {
+                cluster.getContext().recordEvent("balancer.split", request.route());
+            }
+        });
     }
 }

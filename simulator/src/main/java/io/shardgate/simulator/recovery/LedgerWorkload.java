@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
+import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.workload.FeatureLoad;
 import io.shardgate.simulator.workload.Player;
 import io.shardgate.simulator.workload.Players;
 import java.util.ArrayList;
@@ -221,6 +223,15 @@ final class LedgerWorkload {
                 write.wasTokenRefused = false;
             }
         }
+    }
+
+    /** Requires a cluster without faults and losses to take writes, to have every acknowledged one, and to converge. */
+    void checkFinalState(List<FeatureLoad> featureLoads) {
+        writeEveryLedger();
+        checkHistory();
+        cluster.waitUntilHealthy();
+        featureLoads.forEach(FeatureLoad::checkFinalState);
+        ConvergenceChecker.waitUntilConverged(cluster);
     }
 
     /** Requires every ledger to take a write. */

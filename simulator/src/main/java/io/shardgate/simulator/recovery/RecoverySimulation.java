@@ -104,6 +104,11 @@ public final class RecoverySimulation {
         ConvergenceChecker.waitUntilConverged(cluster);
     }
 
+    /** The cluster then has other groups than its settings, so no other phase may follow. */
+    public void runGroupReplacement() {
+        new GroupReplacementSimulation(cluster).runPhases(workload, featureLoads);
+    }
+
     /** If it follows {@link #runPhases}, the copied directories have the traces of forced recoveries. */
     public void runRestore() {
         new RestoreSimulation(cluster).runPhases(workload, featureLoads);

@@ -5,7 +5,6 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ReplicationMessage.Append;
-import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -69,11 +68,7 @@ final class RestoreSimulation {
             faults.recoverBlockedGroups();
         }
         workload.replaceTokens(originalWriteCount);
-        workload.writeEveryLedger();
-        workload.checkHistory();
-        cluster.waitUntilHealthy();
-        featureLoads.forEach(FeatureLoad::checkFinalState);
-        ConvergenceChecker.waitUntilConverged(cluster);
+        workload.checkFinalState(featureLoads);
     }
 
     private void restoreDirectories() {

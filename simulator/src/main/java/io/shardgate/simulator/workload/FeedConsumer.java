@@ -1,10 +1,12 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.server.history.DecodedWrite;
 import io.shardgate.server.history.FeedPosition;
@@ -94,9 +96,30 @@ public final class FeedConsumer implements HistoryReader.Listener {
     }
 
     @Override
-    public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
+    public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
+            throws IOException {
+        for (ShardChain chain : archive.readPoint(point).shards()) {
+            // A lost range has a gap for its doubtful writes, and a gap of one write may be a long value without its
+            // first chunks.
+            if (chain.shardId() == shardId
+                    && !isLost
+                    && chain.lostRanges().stream().noneMatch(range -> range.firstRefused() == previousSequence + 1)
+                    && lastSequence > previousSequence + 1
+                    && hasWrites(chain, previousSequence)) {
+                throw new InvariantViolation(
+                        "FeedSkipsNoWrite", "the feed has a gap after sequence=" + previousSequence + " of " + chain);
+            }
+        }
         context.recordEvent(isLost ? "feed.loss" : "feed.gap", List.of(shardId, previousSequence, lastSequence));
         valuesByPlayer.keySet().removeIf(player -> player.isInShard(shardId));
+    }
+
+    private boolean hasWrites(ShardChain chain, long previousSequence) throws IOException {
+        try {
+            return !new ChainReader(archive, chain).listSlices(previousSequence).isEmpty();
+        } catch (DamagedArchiveException _) {
+            return false;
+        }
     }
 
     private HistoryReader openReader(List<PointName> names) throws IOException {
