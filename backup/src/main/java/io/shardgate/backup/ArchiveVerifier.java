@@ -2,6 +2,7 @@ package io.shardgate.backup;
 
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -65,7 +67,11 @@ public final class ArchiveVerifier {
     }
 
     private Result verifyPoints() throws IOException {
+        Optional<PointName> recordedName = findRecordedLastPoint();
         List<PointName> names = archive.listPoints();
+        recordedName
+                .filter(recorded -> names.isEmpty() || names.getLast().number() < recorded.number())
+                .ifPresent(recorded -> problems.add("the newest points are missing, up to " + recorded.formatName()));
         findDeletedPoints(names);
         collectChains(names);
         for (List<LongestChain> relatedChains : chains.values().stream()
@@ -79,14 +85,23 @@ public final class ArchiveVerifier {
         if (problems.size() >= MAX_PROBLEM_COUNT) {
             problems.add("the check has stopped after " + problems.size() + " problems");
         }
-        lastSuspectPoints.forEach((shardId, name) -> problems.add("a scrub has found differing stores of shardId="
-                + shardId + ", so the points up to " + name.formatName() + " may have wrong rows of it"));
+        lastSuspectPoints.forEach((shardId, name) -> problems.add(SuspectPoints.describeDifference(shardId, name)));
+        problems.addAll(SuspectPoints.listConflictReasons(archive, 0, Long.MAX_VALUE));
         return new Result(
                 names.stream()
                         .filter(name -> name.kind() != PointName.Kind.INCOMPLETE)
                         .toList(),
                 objectCount,
                 List.copyOf(problems));
+    }
+
+    private Optional<PointName> findRecordedLastPoint() throws IOException {
+        try {
+            return archive.findRecordedLastPoint();
+        } catch (DamagedArchiveException e) {
+            problems.add(String.valueOf(e.getMessage()));
+            return Optional.empty();
+        }
     }
 
     private void collectChains(List<PointName> names) throws IOException {
@@ -98,6 +113,11 @@ public final class ArchiveVerifier {
                     .orElse(null);
             if (point != null) {
                 point.shards().forEach(chain -> addChain(chain, name, false));
+                if (previous != null) {
+                    PointName previousName = names.get(index - 1);
+                    point.listDifferencesSince(previous)
+                            .forEach(difference -> lastSuspectPoints.put(difference.shardId(), previousName));
+                }
                 point.shards().stream()
                         .filter(ShardChain::hasSuspectCheckpoint)
                         .forEach(chain -> lastSuspectPoints.put(chain.shardId(), name));

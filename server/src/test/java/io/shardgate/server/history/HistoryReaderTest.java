@@ -9,6 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.WriteResult;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommitCommands;
@@ -29,12 +35,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryReaderTest implements HistoryReader.Listener {
     private final List<DecodedWrite> writes = new ArrayList<>();
+    private final List<String> gaps = new ArrayList<>();
 
     @TempDir
     private Path directory;
 
     private ArchivedShard shard;
     private HistoryReader reader;
+    private boolean expectsGaps;
 
     @BeforeEach
     void startReader() throws IOException {
@@ -102,6 +110,59 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @Test
+    void lossOfOneChildNamesNoWriteOfTheParentThatItsSiblingHasKept() throws IOException {
+        // The key "b" is in the lower half of the slots, and "a" in the upper one.
+        for (String key : List.of("a", "b", "b", "a", "b")) {
+            shard.runWrite(11_000, "SET " + key + " 1");
+        }
+        shard.writePoint(20_000);
+        List<ShardChain> children = List.of(
+                new ShardChain(16_384, 100, 100, List.of(new SequenceRange(1, 1, 99)), null, 0),
+                new ShardChain(32_768, 0, 5, List.of(), null, 0));
+        shard.archive.writePoint(
+                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
+                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), children, List.of(), 0));
+        expectsGaps = true;
+
+        reader.readNewPoints();
+
+        assertThat(gaps).containsExactly("lost 0:2..2", "lost 0:3..3", "lost 0:5..5", "lost 16384:1..99");
+    }
+
+    @Test
+    void readerContinuesWithTheOriginalAfterThePointsOfACopy() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.writePoint(20_000);
+        ShardChain copyChain = new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0);
+        shard.archive.writePoint(
+                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
+                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(copyChain), List.of(), 0));
+        shard.backupId++;
+        shard.writePoint(4, 40_000);
+        shard.runWrite(41_000, "SET {ann} 2");
+        shard.writePoint(50_000);
+        expectsGaps = true;
+
+        reader.readNewPoints();
+
+        assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(1L, 2L);
+        assertThat(gaps).endsWith("lost 0:2..100");
+    }
+
+    @Test
+    void rebasedErasureHasOnlyItsOwnRequestId() throws IOException {
+        shard.runWrite(11_000, "SET {ann} sword");
+        WriteResult erasure = new CommandEngine(60_000)
+                .executeWrite(shard, "erasure".getBytes(UTF_8), ArchivedShard.encodeArguments("ERASETAG ann"), 1);
+        shard.runWrite(12_000, "SET {bob} shield");
+        shard.logChanges(13_000, erasure.rebaseResult(3).changes());
+        shard.writePoint(20_000);
+        reader.readNewPoints();
+
+        assertThat(writes.getLast().requestIds()).containsExactly("erasure".getBytes(UTF_8));
+    }
+
+    @Test
     void readerFailsInAnArchiveThatWasStartedAgain() throws IOException {
         shard.writePoint(20_000);
         reader.readNewPoints();
@@ -137,7 +198,10 @@ class HistoryReaderTest implements HistoryReader.Listener {
 
     @Override
     public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
-        throw new AssertionError("unexpected gap after previousSequence=" + previousSequence);
+        assertThat(expectsGaps)
+                .as("a gap after previousSequence=" + previousSequence)
+                .isTrue();
+        gaps.add((isLost ? "lost " : "gap ") + shardId + ":" + (previousSequence + 1) + ".." + lastSequence);
     }
 
     private static DataCommand parseCommand(String commandLine) {
