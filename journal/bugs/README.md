@@ -307,6 +307,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A failed import did not say that its keys do not expire](failed-import-hid-deferred-deadlines.md)
 - [The feed repeated request IDs in an erasure, and lacked those of some trades](feed-had-wrong-request-ids.md)
 - [`changes` stopped at a long value that began before the backup](feed-stopped-at-unarchived-chunks.md)
+- [A point that arrived late broke a resumed feed](late-point-in-resumed-feed.md)
 - [`backup verify` reported expired points as missing](unrecorded-expiration.md)
 - [The feed misjudged an archive that was absent or replaced](feed-misjudged-an-absent-archive.md)
 - [The feed omitted a deletion from a hash of release 0.1.0](feed-omitted-a-field-deletion.md)

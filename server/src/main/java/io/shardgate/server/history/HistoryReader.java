@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, dates and decodes the writes of an archive's points, in the order of the points, while the archive grows. */
@@ -46,6 +47,9 @@ public final class HistoryReader {
 
     /** While it is present, this reader repeats an earlier one, and its listener gets nothing. */
     private @Nullable FeedPosition replayedPosition;
+
+    /** The points before that of {@link #replayedPosition} that the earlier reader has read. One that arrives late would change the order. */
+    private Set<PointName> replayedNames = Set.of();
 
     private DeliveredHomes deliveredHomes = new DeliveredHomes();
 
@@ -164,6 +168,7 @@ public final class HistoryReader {
             int pointCount = earlierNames.size() - earlierNames.indexOf(baseNames.getFirst());
             if (tag == null && pointCount == Math.max(1, position.pointNumber() - baseNumber)) {
                 reader.replayedPosition = position;
+                reader.replayedNames = Set.copyOf(earlierNames);
             } else {
                 reader.feed.skipShardWrites(position.shardId(), position.sequence());
             }
@@ -200,7 +205,9 @@ public final class HistoryReader {
                         "the points before position=" + replayedPosition.formatText() + " have expired or are missing");
             }
             latestMillis = Math.max(latestMillis, PointName.computeCutEndMillis(names, index));
-            readPoint(names.get(index), !names.get(index).isConsistent());
+            if (!isLateForReplay(names.get(index))) {
+                readPoint(names.get(index), !names.get(index).isConsistent());
+            }
         }
     }
 
@@ -227,6 +234,13 @@ public final class HistoryReader {
     /** Returns the sequence up to which the history of {@code shardId} was read. */
     long getSequence(int shardId) {
         return feed.getDeliveredSequence(shardId);
+    }
+
+    private boolean isLateForReplay(PointName name) {
+        return replayedPosition != null
+                && name.number() <= replayedPosition.pointNumber()
+                && !replayedPosition.isInPoint(name)
+                && !replayedNames.contains(name);
     }
 
     private void readPoint(PointName name, boolean mayWait) throws IOException {

@@ -163,6 +163,25 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @Test
+    void resumedReaderPassesAPointThatArrivesLateBeforeItsPosition() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.runWrite(12_000, "SET {ann} 2");
+        PointName lateName = shard.writePoint(2, 20_000);
+        RestorePoint latePoint = shard.archive.readPoint(lateName);
+        Files.delete(directory.resolve(
+                "archive/" + Long.toHexString(shard.archive.clusterId()) + "/points/" + lateName.formatName()));
+        shard.runWrite(22_000, "SET {ann} 3");
+        shard.writePoint(2, 30_000);
+        HistoryReader resumed = requireNonNull(HistoryReader.resumeAfterWrite(
+                shard.archive, shard.archive.listPoints(), new FeedPosition(2, 30_000, 0, 2, true), null, this));
+
+        shard.archive.writePoint(lateName, latePoint);
+        resumed.readNewPoints();
+
+        assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(3L);
+    }
+
+    @Test
     void readerFailsInAnArchiveThatWasStartedAgain() throws IOException {
         shard.writePoint(20_000);
         reader.readNewPoints();
