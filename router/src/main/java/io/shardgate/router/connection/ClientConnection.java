@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientConnection {
     private static final CallResult EVICTED = CallResult.createError(
             CallResult.Status.CLUSTERDOWN,
-            "not executed, because its client paused while sending it, and other clients needed the memory");
+            "not executed, because its client has paused, and other clients needed the memory");
 
     private final Router router;
     private final ClientChannel channel;
@@ -315,6 +315,11 @@ public final class ClientConnection {
     /** Drops the queued commands and watched keys, whose memory other clients need. */
     public void evictTransaction() {
         transaction.skipTransaction(EVICTED);
+    }
+
+    /** Fails the commands that wait for the client to read, whose memory other clients need. */
+    public void evictWaitingCommands() {
+        pipeline.evictWaitingCommands(EVICTED);
     }
 
     /** Sends {@code errorText} and ends the connection. */

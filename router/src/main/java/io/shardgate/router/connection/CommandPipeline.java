@@ -288,6 +288,7 @@ final class CommandPipeline {
     void cancelBatch(List<PendingCommand> batch) {
         for (PendingCommand command : batch) {
             command.isBatched = false;
+            command.isStarted = false;
             command.batchableCommand = null;
         }
         waitingCount += batch.size();
@@ -300,6 +301,12 @@ final class CommandPipeline {
         if (!readyCommands.isEmpty()) {
             advancePipeline();
         }
+    }
+
+    /** Fails the commands that have not started with {@code error}. The writes behind them on their slots do not run either. */
+    void evictWaitingCommands(CallResult error) {
+        replies.evictWaitingCommands(error);
+        resumeCommands();
     }
 
     /** Drops all further replies. The commands still run. */
@@ -365,10 +372,12 @@ final class CommandPipeline {
     }
 
     private void startReadyCommands() {
-        while (!readyCommands.isEmpty() && (isClosed() || channel.isWritable())) {
+        while (!readyCommands.isEmpty() && (isClosed() || readyCommands.element().isEvicted || channel.isWritable())) {
             outputWait.setWaiting(false);
             PendingCommand command = readyCommands.element();
-            if ((command.isPlainWrite() || stallGuard.isInputOverdue()) && stallGuard.shouldDelayWrites()) {
+            if (!command.isEvicted
+                    && (command.isPlainWrite() || stallGuard.isInputOverdue())
+                    && stallGuard.shouldDelayWrites()) {
                 return;
             }
             readyCommands.remove();
@@ -380,6 +389,7 @@ final class CommandPipeline {
                 addCause(command, error);
                 finishCommand(command, null, error.reply());
             } else {
+                command.isStarted = true;
                 Objects.requireNonNull(command.action).accept(command);
             }
         }

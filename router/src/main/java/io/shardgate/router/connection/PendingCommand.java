@@ -35,6 +35,12 @@ final class PendingCommand {
     /** Whether it has started as part of a batch, before its predecessor completed. */
     boolean isBatched;
 
+    /** Whether its action is running, so that only its result can end it. */
+    boolean isStarted;
+
+    /** Whether other clients needed its memory before it started. It then fails without waiting for its client. */
+    boolean isEvicted;
+
     /** The number of earlier commands of the connection. */
     long index;
 

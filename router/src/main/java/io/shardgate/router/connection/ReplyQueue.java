@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
+import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +65,20 @@ final class ReplyQueue {
             }
         }
         return null;
+    }
+
+    /** Makes each command that has not started end in {@code error}, and releases its request. */
+    void evictWaitingCommands(CallResult error) {
+        for (PendingCommand command : commands) {
+            if (command.action != null && !command.isStarted && !command.isBatched) {
+                command.isEvicted = true;
+                command.error = Objects.requireNonNullElse(command.error, error);
+                command.action = null;
+                command.batchableCommand = null;
+                account.addBytes(-command.bufferedBytes);
+                command.bufferedBytes = 0;
+            }
+        }
     }
 
     /** Drops all further replies. */

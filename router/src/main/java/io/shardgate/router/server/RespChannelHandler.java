@@ -253,6 +253,10 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         } else if (output.getSpillableBytes() > 0) {
             spillOutput();
         } else {
+            // Failing the commands gains little unless they hold more than the output that cannot be spilled.
+            if (account.getCommandBytes() > Math.max(output.getUsedBytes(), CreditAccount.ALLOWANCE_BYTES)) {
+                connection.evictWaitingCommands();
+            }
             input.evictIncompleteInput();
             endEviction();
         }

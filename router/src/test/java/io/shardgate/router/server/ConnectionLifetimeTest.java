@@ -140,6 +140,30 @@ class ConnectionLifetimeTest {
         }
     }
 
+    @Test
+    void skipsTheSavesThatWaitForAPausedClientAndTheirUnlock() throws Exception {
+        byte[] reply = new RespWriter().writeBulkString(new byte[20 << 20]).takeBytes();
+        try (ServerFixture fixture = new ServerFixture(settings, null, 1_500)) {
+            // The first read is answered only in a resend, once the saves are parsed. The second waits for the client.
+            fixture.replyDelay = Duration.ofHours(1);
+            fixture.publishReplyingGroup(reply);
+            Socket client = fixture.connectClient();
+            String save = "*3\r\n$3\r\nSET\r\n$4\r\nsave\r\n$1000000\r\n" + "x".repeat(1_000_000) + "\r\n";
+            writeText(client, "GET save\r\n".repeat(2) + save.repeat(8) + "DEL save\r\n");
+            CreditPool pool = fixture.server.getPool();
+            waitUntil(() -> pool.getGrantedBytes() > 8_000_000);
+            fixture.replyDelay = Duration.ZERO;
+            assertThat(client.getInputStream().read()).isEqualTo('$');
+
+            CreditAccount other = new ManualOwner(pool).account;
+            waitUntil(() -> !other.ensureCredit(128 << 20, Priority.ARRIVING) && pool.getGrantedBytes() < 4_000_000);
+
+            client.getInputStream().skipNBytes(2L * reply.length - 1);
+            assertThat(readLines(client).limit(9)).hasSize(9).containsOnly("-CLUSTERDOWN");
+            assertThat(fixture.answeredWriteCount).hasValue(0);
+        }
+    }
+
     /** After a close, ioredis reconnects, and sends the rest of the transaction without its beginning. */
     @ParameterizedTest
     @ValueSource(strings = {"WATCH %s\r\n", "MULTI\r\nDEL %s\r\n"})
