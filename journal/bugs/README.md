@@ -86,6 +86,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A delayed unlock ran behind a save that was cancelled after its `TIMEOUT`](unlock-behind-cancelled-save.md)
 - [A close for memory made ioredis run `EXEC` without its `WATCH`](evicted-watch-loses-update.md)
 - [The waiting writes of paused clients stopped all large commands](paused-writers-hold-memory.md)
+- [The unread replies of paused clients stopped all large commands](channel-buffers-keep-overdraft.md)
+- [An unlock ran behind a transaction whose save was evicted](unlock-behind-evicted-transaction.md)
 - [Writes with large replies closed their connection again and again](large-replies-close-connection.md)
 - [Unread replies ended a router](unread-replies-end-router.md)
 - [Writes behind slowly read replies overwrote newer values](writes-behind-a-slow-reader.md)

@@ -305,8 +305,11 @@ public final class ClientConnection {
     /** Answers a request whose memory other clients needed before it was complete. It begins with {@code leadingArguments}. */
     public void handleEvictedRequest(List<byte[]> leadingArguments) {
         if (!isInputEnded && !countRefusedCommand()) {
-            transaction.handleFailedCommand(leadingArguments.isEmpty()
-                    || RouterCommand.findCommand(leadingArguments.getFirst()) == RouterCommand.WATCH);
+            if (transaction.isQueuing()
+                    || leadingArguments.isEmpty()
+                    || RouterCommand.findCommand(leadingArguments.getFirst()) == RouterCommand.WATCH) {
+                transaction.skipTransaction(EVICTED);
+            }
             router.countError(EVICTED.status());
             pipeline.addSkippedCommand(EVICTED, state.isResp3());
         }

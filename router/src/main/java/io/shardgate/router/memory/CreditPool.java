@@ -23,6 +23,9 @@ public final class CreditPool {
     /** A larger reservation may wait for long, or take a group's whole share, so it must not keep the smaller ones waiting. */
     private static final int MAX_ORDINARY_BYTES = 2 << 20;
 
+    /** An evicted connection may keep this much of the overdraft for its small commands, without stopping all others until it reads. */
+    private static final int MAX_FORGIVEN_BYTES = 32 << 10;
+
     private record Entry(CreditAccount account, long heldBytes, long requestedBytes, long index) {
         long getExcessBytes() {
             return Math.max(0, requestedBytes - MAX_ORDINARY_BYTES);
@@ -183,10 +186,14 @@ public final class CreditPool {
     }
 
     synchronized void endEviction(CreditAccount account) {
+        if (account.equals(overdraftHolder) && overdraftBytes <= MAX_FORGIVEN_BYTES) {
+            overdraftBytes = 0;
+            overdraftHolder = null;
+        }
         if (account.equals(evictedAccount)) {
             evictedAccount = null;
-            serveWaiters();
         }
+        serveWaiters();
     }
 
     synchronized void removeAccount(CreditAccount account, long spareBytes) {

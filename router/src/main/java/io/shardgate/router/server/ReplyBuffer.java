@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Collects the replies of one event loop iteration, so that a connection needs one system call for all of them. A large
  * reply waits in a backlog and is copied a part at a time, as the socket accepts it, so it does not occupy the event loop.
  * The delivery of its chunks shows that a slow client is still reading. The beginning of the backlog may be in {@link SpillFiles}.
+ *
+ * <p>At the {@link ChannelBufferLimit}, the channel gets one small chunk at a time, so that an eviction can spill all the rest.
  */
 final class ReplyBuffer {
     private static final int INITIAL_CHUNK_BYTES = 2 << 10;
@@ -22,7 +24,11 @@ final class ReplyBuffer {
     private static final int MAX_COPIED_BYTES = 512 << 10;
     private static final int MAX_BACKLOG_BYTES = 1 << 20;
 
+    /** A connection's allowance covers this much in its channel. */
+    private static final int SMALL_CHUNK_BYTES = CreditAccount.ALLOWANCE_BYTES / 2;
+
     private final Channel channel;
+    private final ChannelBufferLimit channelLimit;
     private final ArrayDeque<ByteBuffer> backlog = new ArrayDeque<>(0);
 
     /** The length of the ranges in the backlog, including the part of the first one that has been copied. */
@@ -39,7 +45,11 @@ final class ReplyBuffer {
     /** Predicts the next chunk's size, which saves growing it. */
     private int lastChunkBytes;
 
-    ReplyBuffer(Channel channel) {
+    /** The part of the channel's buffer that {@link #channelLimit} has counted. */
+    private long countedChannelBytes;
+
+    ReplyBuffer(Channel channel, ChannelBufferLimit channelLimit) {
+        this.channelLimit = channelLimit;
         this.channel = channel;
     }
 
@@ -50,7 +60,7 @@ final class ReplyBuffer {
     void appendRange(byte[] bytes, int start, int end) {
         if (start == end) {
             return;
-        } else if (backlogBytes > 0 || end - start > MAX_COPIED_BYTES || !channel.isWritable()) {
+        } else if (backlogBytes > 0 || end - start > getCopyLimitBytes()) {
             backlog.add(ByteBuffer.wrap(bytes, start, end - start));
             backlogBytes += end - start;
         } else {
@@ -59,14 +69,16 @@ final class ReplyBuffer {
     }
 
     void flushOutput() {
-        if (canCopyBacklog()) {
-            copyBacklog();
-        }
-        if (isFlushNeeded) {
-            isFlushNeeded = false;
-            writeChunk();
-            channel.flush();
-        }
+        int remainingBytes = MAX_COPIED_BYTES;
+        do {
+            remainingBytes -= copyBacklog(Math.min(remainingBytes, getCopyLimitBytes()));
+            if (isFlushNeeded) {
+                isFlushNeeded = false;
+                writeChunk();
+                channel.flush();
+            }
+            countChannelBytes(getChannelBytes());
+        } while (remainingBytes > 0 && canCopyBacklog());
     }
 
     boolean hasUnsentBytes() {
@@ -84,11 +96,13 @@ final class ReplyBuffer {
 
     /** Returns whether another {@link #flushOutput} would send more. */
     boolean canCopyBacklog() {
-        return backlogBytes > 0 && channel.isWritable();
+        return backlogBytes > 0 && getCopyLimitBytes() > 0;
     }
 
     boolean isWritable() {
-        return backlogBytes - backlogOffset < MAX_BACKLOG_BYTES && channel.isWritable();
+        return channelLimit.isReached()
+                ? getBufferedBytes() == 0
+                : backlogBytes - backlogOffset < MAX_BACKLOG_BYTES && channel.isWritable();
     }
 
     /** Returns the size of the flushed replies that the socket has not accepted completely. */
@@ -138,6 +152,7 @@ final class ReplyBuffer {
 
     void releaseOutput() {
         isFlushNeeded = false;
+        countChannelBytes(0);
         backlog.clear();
         backlogBytes = 0;
         spilledBytes = 0;
@@ -160,8 +175,26 @@ final class ReplyBuffer {
         return outboundBuffer == null ? 0 : outboundBuffer.totalPendingWriteBytes();
     }
 
-    private void copyBacklog() {
-        for (int remainingBytes = MAX_COPIED_BYTES; remainingBytes > 0 && backlogBytes > 0; ) {
+    /** Returns how much may be added to the channel before the next flush. */
+    private int getCopyLimitBytes() {
+        if (!channelLimit.isReached()) {
+            return channel.isWritable() ? MAX_COPIED_BYTES : 0;
+        }
+        return getChannelBytes() > 0 ? 0 : Math.max(0, SMALL_CHUNK_BYTES - (chunk == null ? 0 : chunk.readableBytes()));
+    }
+
+    private void countChannelBytes(long channelBytes) {
+        long byteCount = Math.max(0, channelBytes - CreditAccount.ALLOWANCE_BYTES);
+        if (byteCount != countedChannelBytes) {
+            channelLimit.addBytes(byteCount - countedChannelBytes);
+            countedChannelBytes = byteCount;
+        }
+    }
+
+    /** Returns the number of copied bytes. */
+    private int copyBacklog(int maxBytes) {
+        int remainingBytes = maxBytes;
+        while (remainingBytes > 0 && backlogBytes > 0) {
             ByteBuffer range = backlog.element();
             int length = Math.min(remainingBytes, range.remaining() - backlogOffset);
             int start = range.position() + backlogOffset;
@@ -175,6 +208,7 @@ final class ReplyBuffer {
                 deleteUnusedSpills();
             }
         }
+        return maxBytes - remainingBytes;
     }
 
     private void copyBytes(ByteBuffer source, int start, int end) {
@@ -212,6 +246,7 @@ final class ReplyBuffer {
                 sparseChunk.release();
             }
             var _ = channel.write(fullChunk, channel.voidPromise());
+            countChannelBytes(getChannelBytes());
         }
     }
 }

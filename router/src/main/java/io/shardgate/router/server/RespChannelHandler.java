@@ -101,7 +101,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         this.registry = registry;
         this.channel = channel;
         environment = loop.environment();
-        output = new ReplyBuffer(channel);
+        output = new ReplyBuffer(channel, server.getChannelBufferLimit());
         account = new CreditAccount(server.getPool(), this);
         connection = connectionFactory.apply(loop.router(), this);
         input = new RequestReader(environment, account, connection, output, server.getSpillFiles(), this::deferService);

@@ -37,6 +37,7 @@ public final class RespServer implements AutoCloseable {
     private final ClientRegistry registry;
     private final CreditPool pool;
     private final SpillFiles spillFiles;
+    private final ChannelBufferLimit channelBufferLimit;
     private final Channel serverChannel;
     private final HostPort address;
 
@@ -48,6 +49,7 @@ public final class RespServer implements AutoCloseable {
         registry = new ClientRegistry(settings);
         pool = new CreditPool(settings.maxBufferedBytes(), settings.targetBufferedBytes());
         spillFiles = new SpillFiles(MAX_SPILLED_BYTES);
+        channelBufferLimit = new ChannelBufferLimit(settings.targetBufferedBytes() / 4);
         loops.forEach(loop -> loop.environment().setReplyMemory(new ArrivingReplies(loop)));
         NettyEnvironment firstEnvironment = loops.getFirst().environment();
         Metrics metrics = firstEnvironment.getMetrics();
@@ -95,6 +97,10 @@ public final class RespServer implements AutoCloseable {
             var _ = serverChannel.close();
         }
         registry.closeClients();
+    }
+
+    ChannelBufferLimit getChannelBufferLimit() {
+        return channelBufferLimit;
     }
 
     RespServerSettings getSettings() {

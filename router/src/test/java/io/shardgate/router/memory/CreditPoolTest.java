@@ -40,6 +40,22 @@ class CreditPoolTest {
     }
 
     @Test
+    void evictedConnectionDoesNotKeepTheOverdraftForItsLastUnit() {
+        assertThat(new ManualOwner(pool).account.reserveBytes(14 * MEBIBYTE, Priority.ARRIVING))
+                .isTrue();
+        CreditAccount paused = new ManualOwner(pool).account;
+        assertThat(paused.reserveBytes(MEBIBYTE, REQUIRED)).isTrue();
+        ManualOwner waiter = new ManualOwner(pool);
+        assertThat(waiter.account.reserveBytes(MEBIBYTE, REQUIRED)).isFalse();
+
+        paused.addBytes(2 * CreditAccount.ALLOWANCE_BYTES - MEBIBYTE);
+        paused.endEviction();
+
+        waiter.runTasks();
+        assertThat(waiter.account.reserveBytes(MEBIBYTE, REQUIRED)).isTrue();
+    }
+
+    @Test
     void onlyReservationsThatCannotWaitExceedTheTarget() {
         CreditAccount account = new ManualOwner(new CreditPool(160 * MEBIBYTE, 16 * MEBIBYTE)).account;
 

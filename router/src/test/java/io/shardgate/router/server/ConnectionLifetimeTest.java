@@ -18,10 +18,14 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -140,6 +144,35 @@ class ConnectionLifetimeTest {
         }
     }
 
+    /** The replies in the buffers of these clients' channels would exceed the pool. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void servesALargeReadWhileManyClientsWithWritesDoNotRead() throws Exception {
+        int clientCount = 8;
+        int commandCount = 20;
+        String pipeline = IntStream.range(0, commandCount)
+                .mapToObj(index -> "GETDEL key" + index + "\r\n")
+                .collect(Collectors.joining());
+        byte[] reply = new RespWriter().writeBulkString(new byte[400_000]).takeBytes();
+        RespServerSettings manyClients = new RespServerSettings(100, 4 << 20, Duration.ofMinutes(10));
+        try (ServerFixture fixture = new ServerFixture(manyClients, null, 20_000)) {
+            fixture.publishReplyingGroup(reply);
+            List<Socket> clients = new ArrayList<>();
+            for (int index = 0; index < clientCount; index++) {
+                clients.add(fixture.connectClient());
+                assertThat(readFirstByte(clients.getLast(), pipeline)).isEqualTo('$');
+            }
+
+            for (Socket client : clients.reversed()) {
+                client.getInputStream().skipNBytes(reply.length - 1);
+                for (int index = 1; index < commandCount; index++) {
+                    assertThat(Arrays.equals(client.getInputStream().readNBytes(reply.length), reply))
+                            .isTrue();
+                }
+            }
+        }
+    }
+
     @Test
     void skipsTheSavesThatWaitForAPausedClientAndTheirUnlock() throws Exception {
         byte[] reply = new RespWriter().writeBulkString(new byte[20 << 20]).takeBytes();
@@ -179,6 +212,22 @@ class ConnectionLifetimeTest {
 
             assertThat(readLines(client).limit(4)).endsWith("-CLUSTERDOWN");
             assertThat(fixture.answeredWriteCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void skipsTheUnlockBehindATransactionWhoseIncompleteSaveWasEvicted() throws Exception {
+        try (ServerFixture fixture = new ServerFixture(smallSettings, null, 20_000)) {
+            fixture.publishReplyingGroup("+OK\r\n".getBytes(ISO_8859_1));
+            Socket client = fixture.connectClient();
+            writeText(client, "MULTI\r\n*3\r\n$3\r\nSET\r\n$4\r\nsave\r\n$1000000\r\n" + "x".repeat(1_000_000));
+            evictClient(fixture.server.getPool(), 900_000);
+            writeText(client, "\r\n");
+            assertThat(readLines(client).limit(2)).containsExactly("+OK", "-CLUSTERDOWN");
+
+            writeText(client, "EXEC\r\nDEL save\r\n");
+
+            assertThat(readLines(client).limit(2)).containsExactly("-CLUSTERDOWN", "-CLUSTERDOWN");
         }
     }
 
