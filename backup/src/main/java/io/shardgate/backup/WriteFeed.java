@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an archive's writes point by point, and each shard's in order. It announces every range that it cannot deliver. */
@@ -47,6 +49,10 @@ public final class WriteFeed {
                 throws IOException;
     }
 
+    public interface LossListener {
+        void handleLoss(int shardId, long previousSequence, long lastSequence) throws IOException;
+    }
+
     /** The undelivered writes of one chain. A point's segments may exceed the heap together, so it holds its own softly. */
     public final class ChainCursor {
         private final PointName point;
@@ -60,6 +66,10 @@ public final class WriteFeed {
             this.point = point;
             this.reader = reader;
             this.slices = slices;
+        }
+
+        public long getLastSequence() {
+            return reader.chain().sequence();
         }
 
         /** Returns the next write, or null once the whole chain counts as delivered. */
@@ -136,6 +146,30 @@ public final class WriteFeed {
         setDeliveredSequence(shardId, sequence);
     }
 
+    /**
+     * Returns to the last sequence that {@code chain} has in common with {@code formerChain}, which is of another copy of the cluster,
+     * and passes the delivered writes after it to {@code lossListener}.
+     */
+    public void rewindChain(ShardChain formerChain, ShardChain chain, LossListener lossListener) throws IOException {
+        long commonSequence = Stream.concat(formerChain.lostRanges().stream(), chain.lostRanges().stream())
+                .filter(range -> !formerChain.lostRanges().contains(range)
+                        || !chain.lostRanges().contains(range))
+                .mapToLong(range -> range.firstRefused() - 1)
+                .reduce(Math.min(formerChain.sequence(), chain.sequence()), Math::min);
+        for (Map.Entry<Integer, Long> delivered : new TreeMap<>(deliveredSequences).entrySet()) {
+            if (ShardIds.haveCommonSlots(delivered.getKey(), formerChain.shardId())
+                    && ShardIds.haveCommonSlots(delivered.getKey(), chain.shardId())
+                    && delivered.getValue() > commonSequence) {
+                lossListener.handleLoss(delivered.getKey(), commonSequence, delivered.getValue());
+                deliveredSequences.put(delivered.getKey(), commonSequence);
+            }
+        }
+        descendantSequences.clear();
+        Map.copyOf(deliveredSequences).forEach(this::setDeliveredSequence);
+        announcedLosses.clear();
+        listedSegments.clear();
+    }
+
     /** Delivers the writes that {@code chain}, which is one of {@code point}, adds to the delivered ones. A failed call may be repeated. */
     public void readChain(PointName point, ShardChain chain) throws IOException {
         ChainCursor cursor = openChain(point, chain);
@@ -188,8 +222,11 @@ public final class WriteFeed {
             throws IOException {
         Map<Integer, Long> lastSequences = new TreeMap<>(deliveredSequences);
         lastSequences.keySet().removeIf(id -> !ShardIds.haveCommonSlots(id, shardId));
-        // A feed that was resumed after a split knows the ancestor's end only from its segments.
-        for (int ancestorId : ShardIds.streamPath(shardId).skip(1).toArray()) {
+        // A feed that was resumed after a split knows an ancestor's end only from its segments.
+        for (int ancestorId : IntStream.concat(
+                        IntStream.of(shardId), lastSequences.keySet().stream().mapToInt(id -> id))
+                .flatMap(id -> ShardIds.streamPath(id).skip(1))
+                .toArray()) {
             if (!lastSequences.containsKey(ancestorId)) {
                 archive.listSegments(ancestorId, range.firstRefused() - 1).stream()
                         .filter(segment -> segment.previousSequence() < deliveredSequence)

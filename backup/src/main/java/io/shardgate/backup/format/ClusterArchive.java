@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final String MARKER_DIRECTORY = "clusters";
     private static final String POINT_DIRECTORY = "points";
     private static final String EXPIRATION_DIRECTORY = "expirations";
+    private static final String CONFLICT_DIRECTORY = "conflicts";
+    private static final String LAST_POINT_PATH = "last-point";
     private static final String ABOVE_ALL_NAMES = "~";
 
     /** Writes the cluster's marker, after which other processes can open the archive. An existing archive needs no space for it. */
@@ -48,6 +51,12 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         ClusterArchive archive = new ClusterArchive(stores.openStore(url), clusterId);
         archive.requireMarker("url=" + url);
         return archive;
+    }
+
+    /** Writes the marker again if it exists, because a bucket's lifecycle rule deletes objects by their age. */
+    public void renewMarker() throws IOException {
+        requireMarker("the archive");
+        store.putObject(formatMarkerName(clusterId), ENVELOPE.encodeContent(new byte[0]));
     }
 
     /** Creates the cluster's directory. No write does, so that a write to an empty mount point fails. */
@@ -79,6 +88,18 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
 
     public void writePoint(PointName name, RestorePoint point) throws IOException {
         writeObject(POINT_DIRECTORY + "/" + name.formatName(), POINT_CODEC.encodeRecord(point, point.formatLevel()));
+    }
+
+    /** Records a written point, so that the deletion of the newest points is noticed. */
+    public void recordLastPoint(PointName name) throws IOException {
+        writeObject(LAST_POINT_PATH, name.formatName().getBytes(UTF_8));
+    }
+
+    /** Release 0.3.0 records none. */
+    public Optional<PointName> findRecordedLastPoint() throws IOException {
+        return findObject(LAST_POINT_PATH) == null
+                ? Optional.empty()
+                : PointName.parseName(new String(readObject(LAST_POINT_PATH), UTF_8));
     }
 
     public RestorePoint readPoint(PointName name) throws IOException {
@@ -130,6 +151,21 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
 
     public void deletePointsBefore(long number) throws IOException {
         deleteObjectsBefore(POINT_DIRECTORY, number);
+        deleteObjectsBefore(CONFLICT_DIRECTORY, number);
+    }
+
+    public List<ConflictName> listConflicts() throws IOException {
+        return listNames(CONFLICT_DIRECTORY, 0).stream()
+                .flatMap(name -> ConflictName.parseName(name).stream())
+                .toList();
+    }
+
+    public void writeConflict(ConflictName name) throws IOException {
+        writeObject(CONFLICT_DIRECTORY + "/" + name.formatName(), new byte[0]);
+    }
+
+    public void deleteConflict(ConflictName name) throws IOException {
+        store.deleteObject(formatName(CONFLICT_DIRECTORY + "/" + name.formatName()));
     }
 
     /** Returns the lowest point number that has not expired. */
@@ -145,6 +181,14 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     public void deleteShardObjectsBefore(int shardId, long firstSequence) throws IOException {
         deleteObjectsBefore(CheckpointName.formatDirectory(shardId), firstSequence);
         deleteObjectsBefore(SegmentName.formatDirectory(shardId), firstSequence + 1);
+    }
+
+    public void deleteCheckpoint(CheckpointName name) throws IOException {
+        String directory = formatName(CheckpointName.formatDirectory(name.shardId()));
+        String prefix = name.formatPrefix();
+        for (String objectName : store.listObjects(directory, prefix, prefix + ABOVE_ALL_NAMES)) {
+            store.deleteObject(directory + "/" + objectName);
+        }
     }
 
     public IOException createMissingException(String path) {

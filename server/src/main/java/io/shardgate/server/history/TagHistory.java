@@ -1,21 +1,27 @@
 package io.shardgate.server.history;
 
+import io.shardgate.backup.SuspectPoints;
+import io.shardgate.backup.UploaderClockCheck;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.TagContent;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.commands.keyspace.KeyLockedException;
 import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.Arguments;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,28 +32,38 @@ public final class TagHistory implements HistoryReader.Listener {
     /** The rows, the values and those of the running cluster must fit into the heap of the command together. */
     public static final long MAX_TAG_BYTES = 64 << 20;
 
+    private final ClusterArchive archive;
     private final HashTag tag;
     private final Instant time;
+    private final PointName baseName;
+    private final ShardChain baseChain;
+    private final UploaderClockCheck clockCheck;
     private final ArchivedRows rows;
     private final HistoryReader reader;
     private final Consumer<DecodedWrite> laterWriteListener;
+    private final List<SequenceRange> lostRanges = new ArrayList<>();
     private boolean hasLaterWrite;
     private @Nullable String laterGap;
+    private List<String> laterConflicts = List.of();
 
     /** {@code laterWriteListener} receives the writes after {@code time} that {@link #readNewPoints} finds. */
     public TagHistory(ClusterArchive archive, HashTag tag, Instant time, Consumer<DecodedWrite> laterWriteListener)
             throws IOException {
+        this.archive = archive;
         this.tag = tag;
         this.time = time;
         this.laterWriteListener = laterWriteListener;
         List<PointName> names = archive.listPoints();
-        PointName baseName = PointName.findLastAt(names, time)
+        baseName = PointName.findLastAt(names, time)
                 .flatMap(name -> PointName.findLastCutBy(names, name))
                 .orElseThrow(() -> new IOException(formatAbsence(time)));
-        ShardChain baseChain = archive.readPoint(baseName)
+        RestorePoint basePoint = archive.readPoint(baseName);
+        baseChain = basePoint
                 .findChainOfKey(archive.clusterId(), tag.createKey())
                 .filter(chain -> chain.checkpoint() != null)
                 .orElseThrow(() -> new IOException(formatAbsence(time)));
+        clockCheck = new UploaderClockCheck(names, baseName, basePoint, time);
+        clockCheck.checkChainEnd(archive, baseChain);
         rows = new ArchivedRows(
                 archive, baseChain, RowTables.getTagPrefix(RowKeys.createHeadKey(tag.createKey())), MAX_TAG_BYTES);
         if (rows.findFirstRow(
@@ -63,6 +79,7 @@ public final class TagHistory implements HistoryReader.Listener {
     /** Reads the points that the archive has added since the last call. */
     public void readNewPoints() throws IOException {
         reader.readNewPoints();
+        laterConflicts = SuspectPoints.listConflictReasons(archive, baseName.number() + 1, Long.MAX_VALUE);
     }
 
     /** Returns whether the points that were read reach {@code sequence} of {@code shardId}, which has the tag. */
@@ -70,9 +87,28 @@ public final class TagHistory implements HistoryReader.Listener {
         return reader.getSequence(shardId) >= sequence;
     }
 
-    /** Describes the first range of writes after the time that the archive lacks. */
+    /** Describes the first range of writes after the time that the archive lacks, or may have from another copy of the cluster. */
     public Optional<String> findLaterGap() {
-        return Optional.ofNullable(laterGap);
+        return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
+    }
+
+    /** Returns whether a forced recovery has undone the later write with {@code sequence}. */
+    public boolean isLost(long sequence) {
+        return lostRanges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last());
+    }
+
+    /** Returns why the result of {@link #readKeys} may be wrong. See {@link SuspectPoints}. */
+    public List<String> listSuspectReasons() throws IOException {
+        long lastNumber = archive.listPoints(baseName.number()).stream()
+                .filter(name -> name.isConsistent() && !name.getTime().isBefore(time))
+                .mapToLong(PointName::number)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        return Stream.concat(
+                        SuspectPoints.listReasons(archive, baseName, List.of(baseChain)).stream(),
+                        SuspectPoints.listConflictReasons(archive, baseName.number(), lastNumber).stream())
+                .distinct()
+                .toList();
     }
 
     /** Returns the whole value of each key that existed at the time. */
@@ -97,6 +133,9 @@ public final class TagHistory implements HistoryReader.Listener {
             FeedPosition position, ArchivedWrite entry, WriteTime entryTime, @Nullable DecodedWrite write)
             throws IOException {
         if (!isPastTime() && entryTime.latestMillis() <= time.toEpochMilli()) {
+            if (!entryTime.isExact() && rows.isChangedBy(entry)) {
+                clockCheck.checkEarlierWrite(entry);
+            }
             rows.applyWrite(entry);
             return;
         } else if (!isPastTime() && rows.isChangedBy(entry)) {
@@ -109,6 +148,9 @@ public final class TagHistory implements HistoryReader.Listener {
             hasLaterWrite = true;
         }
         if (write != null && !write.changes().isEmpty()) {
+            if (!entryTime.isExact()) {
+                clockCheck.checkLaterWrite(entry);
+            }
             laterWriteListener.accept(write);
         }
     }
@@ -120,7 +162,9 @@ public final class TagHistory implements HistoryReader.Listener {
         if (!isPastTime()) {
             throw new IOException("the archive lacks writes of shardId=" + shardId
                     + " between the last restore point before that time and " + pointTime);
-        } else if (!isLost && laterGap == null) {
+        } else if (isLost) {
+            lostRanges.add(new SequenceRange(previousSequence + 1, previousSequence + 1, lastSequence));
+        } else if (laterGap == null) {
             laterGap = "the archive lacks the writes of shardId=" + shardId + " from sequence=" + (previousSequence + 1)
                     + " to sequence=" + lastSequence + ", before " + pointTime;
         }
