@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
+import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
@@ -70,10 +71,15 @@ class HostSnapshotTest {
         scenario.runForMillis(3_000);
         Runnable restore = takeSnapshots(primary);
         Fault partition = isolateHost(follower);
-        Fault listLoss = scenario.network.dropMessages(
-                Scenario.hasType(MembershipUpdate.class).and(Scenario.hasReceiver(otherFollower)));
+        long newDiskId = otherFollower.getStatus().diskId();
+        Fault listLoss =
+                scenario.network.dropMessages(envelope -> envelope.receiver().equals(otherFollower)
+                        && (envelope.message() instanceof MembershipUpdate
+                                || (envelope.message() instanceof PrimaryAnnouncement announcement
+                                        && announcement.membership().hasDisk(otherFollower.getNodeId(), newDiskId))));
         delay.endFault();
         writeValue("last");
+        assertThat(otherFollower.getStatus().isBlank()).isTrue();
 
         restartAllExcept(follower, restore, isRebuiltDiskLost);
         List.of(partition, listLoss).forEach(Fault::endFault);

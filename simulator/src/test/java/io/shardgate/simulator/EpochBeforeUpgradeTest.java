@@ -1,0 +1,62 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.MetadataEnsemble;
+import io.shardgate.simulator.runtime.Host;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The cluster is one format level below that of the write witnesses. */
+class EpochBeforeUpgradeTest {
+    private final Scenario scenario = new Scenario(
+            1,
+            ClusterSettings.createDefault(2, 2, 2),
+            cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.WRITE_WITNESSES - 1)));
+    private final MetadataEnsemble metadata = scenario.cluster.getMetadata();
+    private final long firstEpochId = metadata.getEpochId();
+
+    @Test
+    void epochContinuesAfterTheCrashOfTheElectedCoordinator() {
+        scenario.getElectedCoordinator().cutPower();
+
+        scenario.completeMove(0, 1);
+
+        assertThat(metadata.getEpochId()).isEqualTo(firstEpochId);
+    }
+
+    @Test
+    void voteOfOneOldDiskStartsAnEpoch() {
+        Map<String, byte[]> oldContents = metadata.copyContents();
+        scenario.completeMove(0, 1);
+
+        metadata.restoreContentsThrough(scenario.getElectedCoordinator(), oldContents);
+        scenario.cluster.waitUntilHealthy();
+
+        assertThat(metadata.getEpochId()).isNotEqualTo(firstEpochId);
+    }
+
+    @Test
+    void epochContinuesThroughTheUpgradeAndEndsAtARollbackToBeforeIt() {
+        for (Host host : scenario.cluster.getHosts()) {
+            host.killProcess();
+            host.setMaxFormatLevel(FormatLevels.WRITE_WITNESSES);
+            host.startProcess();
+            scenario.runForMillis(3_000);
+        }
+        Map<String, byte[]> oldContents = metadata.copyContents();
+        scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
+        metadata.deposeLeader(0);
+        scenario.completeMove(0, 1);
+        assertThat(metadata.getEpochId()).isEqualTo(firstEpochId);
+
+        metadata.restoreContentsThrough(scenario.getElectedCoordinator(), oldContents);
+        scenario.checkRecovery();
+
+        assertThat(metadata.getEpochId()).isNotEqualTo(firstEpochId);
+    }
+}
