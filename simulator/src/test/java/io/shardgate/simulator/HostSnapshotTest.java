@@ -3,14 +3,13 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.ControlMessage.JoinGrant;
-import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
-import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
+import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
@@ -50,7 +49,7 @@ class HostSnapshotTest {
         assertLastWriteIsNotLost();
     }
 
-    /** The rebuilt member does not learn that its disk is listed, so a disk that is kept still calls itself blank. */
+    /** A disk that is kept has not yet stored the member list that names it, so it still calls itself blank. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void snapshotsFromARebuildLoseNoWrite(boolean isRebuiltDiskLost) {
@@ -71,18 +70,20 @@ class HostSnapshotTest {
         scenario.runForMillis(3_000);
         Runnable restore = takeSnapshots(primary);
         Fault partition = isolateHost(follower);
-        long newDiskId = otherFollower.getStatus().diskId();
-        Fault listLoss =
-                scenario.network.dropMessages(envelope -> envelope.receiver().equals(otherFollower)
-                        && (envelope.message() instanceof MembershipUpdate
-                                || (envelope.message() instanceof PrimaryAnnouncement announcement
-                                        && announcement.membership().hasDisk(otherFollower.getNodeId(), newDiskId))));
+        DiskImage blankImage = otherFollower.getImage().createCopy();
         delay.endFault();
         writeValue("last");
-        assertThat(otherFollower.getStatus().isBlank()).isTrue();
 
-        restartAllExcept(follower, restore, isRebuiltDiskLost);
-        List.of(partition, listLoss).forEach(Fault::endFault);
+        restartAllExcept(
+                follower,
+                () -> {
+                    restore.run();
+                    if (!isRebuiltDiskLost) {
+                        StateFileEditor.copyStateFile(blankImage, otherFollower.getImage(), "member");
+                    }
+                },
+                isRebuiltDiskLost);
+        partition.endFault();
 
         assertLastWriteIsNotLost();
     }
