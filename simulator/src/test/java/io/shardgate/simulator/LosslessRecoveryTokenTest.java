@@ -37,6 +37,16 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
         assertTokenStaysValid(runTrade("NEW", key));
     }
 
+    @Test
+    @ExpectedFailure("BADTOKEN")
+    void tokenOfAReadOnlyTransactionStaysValid() {
+        incrementCounter();
+
+        assertTokenStaysValid(scenario.runCommand("SESSION", "NEW", "TXN", "2", "GET", "d", "2", "GET", key)
+                .getElement(0)
+                .getText());
+    }
+
     private String runTrade(String token, String participantKey) {
         return scenario.runCommand(
                         "SESSION",
