@@ -7,5 +7,6 @@
 **Cause.** A participant's line had only the home's key, and the restore ignored `lost` events after its time.
 
 **Fix.** From format level 5 on, the participant's receipt in the same log entry has every side. For earlier trades, the manual leads to the home's line. Undone writes have `"lost": true`.
+The first version went by the `lost` events alone, and a tester showed that those of a copy of the cluster cover live trades. The last point must now lack the write too.
 
-**Tests.** `PlayerHistoryTest`, `TagHistoryTest.laterWriteThatAForcedRecoveryHasUndoneIsKnownAsLost` and `TagRestoreReportTest`.
+**Tests.** `PlayerHistoryTest`, `TagHistoryTest.laterWriteThatAForcedRecoveryHasUndoneIsKnownAsLost`, `liveWriteInTheLostRangeOfACopyIsNotLost` and `TagRestoreReportTest`.

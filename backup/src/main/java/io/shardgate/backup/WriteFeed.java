@@ -13,6 +13,7 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class WriteFeed {
 
     /** The highest delivered sequence of each split shard's descendants. */
     private final Map<Integer, Long> descendantSequences = new HashMap<>();
+
+    /** The end of each shard's last opened chain. It exceeds the delivered sequence if the caller has left writes in the cursor. */
+    private final Map<Integer, Long> openedSequences = new HashMap<>();
 
     private final Set<Loss> announcedLosses = new HashSet<>();
     private final Map<Integer, List<SegmentName>> listedSegments = new HashMap<>();
@@ -62,6 +66,9 @@ public final class WriteFeed {
         private int sliceIndex;
         private int writeIndex;
 
+        /** The writes between the slice before this index and the chain's first sequence are missing, unless it is 0. */
+        private int gapIndex;
+
         private ChainCursor(PointName point, ChainReader reader, List<ChainReader.SegmentSlice> slices) {
             this.point = point;
             this.reader = reader;
@@ -78,6 +85,9 @@ public final class WriteFeed {
                 List<ArchivedWrite> writes = loadSlice();
                 if (writeIndex < writes.size()) {
                     return writes.get(writeIndex);
+                }
+                if (sliceIndex + 1 == gapIndex) {
+                    announceGap(point, reader.chain(), slices.get(sliceIndex).lastSequence());
                 }
                 writeIndex = 0;
                 loadedWrites.clear();
@@ -166,6 +176,7 @@ public final class WriteFeed {
         }
         descendantSequences.clear();
         Map.copyOf(deliveredSequences).forEach(this::setDeliveredSequence);
+        openedSequences.keySet().removeIf(shardId -> ShardIds.haveCommonSlots(shardId, formerChain.shardId()));
         announcedLosses.clear();
         listedSegments.clear();
     }
@@ -192,7 +203,9 @@ public final class WriteFeed {
                 announceOnce(point, new Loss(chain.shardId(), range), range.first(), range.last());
             }
         }
-        return new ChainCursor(point, reader, findSlices(point, reader, chain.findKeptSequence(deliveredSequence)));
+        ChainCursor cursor = createCursor(point, reader, chain.findKeptSequence(deliveredSequence));
+        openedSequences.put(chain.shardId(), chain.sequence());
+        return cursor;
     }
 
     /** A child continues its ancestor, and a parent its descendants if a forced recovery has undone their splits. */
@@ -257,11 +270,10 @@ public final class WriteFeed {
     }
 
     /** Only a segment that the chain itself needs is missing by damage. */
-    private List<ChainReader.SegmentSlice> findSlices(PointName point, ChainReader reader, long previousSequence)
-            throws IOException {
+    private ChainCursor createCursor(PointName point, ChainReader reader, long previousSequence) throws IOException {
         ShardChain chain = reader.chain();
         try {
-            return selectSlices(reader, previousSequence);
+            return new ChainCursor(point, reader, selectSlices(reader, previousSequence));
         } catch (DamagedArchiveException e) {
             if (previousSequence >= chain.firstSequence()) {
                 throw e;
@@ -270,13 +282,40 @@ public final class WriteFeed {
         // An unmounted directory lists nothing. A gap needs a second listing, between two reads that succeed.
         RestorePoint _ = archive.readPoint(point);
         try {
-            return reader.listSlices(previousSequence);
+            return new ChainCursor(point, reader, reader.listSlices(previousSequence));
         } catch (DamagedArchiveException e) {
+            List<ChainReader.SegmentSlice> slices = listWaitingSlices(reader, previousSequence);
             RestorePoint _ = archive.readPoint(point);
-            listener.handleGap(point, chain.shardId(), previousSequence, chain.firstSequence(), false);
-            setDeliveredSequence(chain.shardId(), chain.firstSequence());
-            return selectSlices(reader, chain.firstSequence());
+            int gapIndex = slices.size();
+            if (gapIndex == 0) {
+                announceGap(point, chain, previousSequence);
+            }
+            slices.addAll(selectSlices(reader, chain.firstSequence()));
+            ChainCursor cursor = new ChainCursor(point, reader, slices);
+            cursor.gapIndex = gapIndex;
+            return cursor;
         }
+    }
+
+    /** Returns the slices before a gap, if an earlier point had undelivered writes after {@code previousSequence}. */
+    private List<ChainReader.SegmentSlice> listWaitingSlices(ChainReader reader, long previousSequence)
+            throws IOException {
+        List<ChainReader.SegmentSlice> slices = new ArrayList<>();
+        if (ShardIds.streamPath(reader.chain().shardId())
+                .anyMatch(id -> openedSequences.getOrDefault(id, 0L) > previousSequence)) {
+            List<SegmentName> gaps = new ArrayList<>();
+            reader.selectExistingSlices(reader.listSegments(previousSequence), previousSequence, gaps::add).stream()
+                    .filter(slice -> !gaps.isEmpty()
+                            && slice.lastSequence() <= gaps.getFirst().previousSequence()
+                            && slice.lastSequence() < reader.chain().firstSequence())
+                    .forEach(slices::add);
+        }
+        return slices;
+    }
+
+    private void announceGap(PointName point, ShardChain chain, long previousSequence) throws IOException {
+        listener.handleGap(point, chain.shardId(), previousSequence, chain.firstSequence(), false);
+        setDeliveredSequence(chain.shardId(), chain.firstSequence());
     }
 
     private List<ChainReader.SegmentSlice> selectSlices(ChainReader reader, long previousSequence) throws IOException {

@@ -117,6 +117,17 @@ class WriteFeedTest implements WriteFeed.Listener {
     }
 
     @Test
+    void writesThatWereLeftInACursorPrecedeALaterGap() throws IOException {
+        WriteFeed feed = new WriteFeed(archive, createPoint(createChain(0, 0, 0)), this);
+        feed.openChain(NAME, createChain(0, 0, 3)).deliverWrite();
+        writeSegment(0, 5, 6);
+
+        readPoint(feed, createPoint(createChain(0, 5, 6)));
+
+        assertThat(events).containsExactly("0:1", "0:2", "0:3", "gap 0:4..5", "0:6");
+    }
+
+    @Test
     void unmountedArchiveIsNoGap() throws IOException {
         WriteFeed feed = new WriteFeed(archive, createPoint(createChain(0, 0, 0)), this);
         ShardChain chain = createChain(0, 3, 3);

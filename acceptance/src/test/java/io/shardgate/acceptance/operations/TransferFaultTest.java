@@ -380,12 +380,8 @@ class TransferFaultTest {
         try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> {
             if (arguments.contains("SETUSER") && isAclReadOnly.get()) {
                 return "-NOPERM this user has no permissions\r\n";
-            } else if (!arguments.getFirst().equals("INFO")) {
-                return null;
             }
-            String info = source.info(arguments.size() == 1 ? "default" : arguments.getLast())
-                    .replaceFirst("redis_version:.*", "redis_version:6.2.6");
-            return "$" + info.length() + "\r\n" + info + "\r\n";
+            return answerInfoAsRedis6(arguments);
         })) {
             runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
                     .assertFailure("scripts of user=default can still write");
@@ -397,6 +393,28 @@ class TransferFaultTest {
         assertThat(jedis.get("gold")).isEqualTo("1");
         valkey.restartProcess();
         assertThatThrownBy(() -> valkey.getClient().eval("return 1")).hasMessageStartingWith("NOPERM");
+    }
+
+    @Test
+    void followOfRedis6SavesItsAclFileWithoutAConfigurationFile() throws IOException {
+        source.configSet("min-replicas-to-write", "1000");
+        AtomicBoolean isAclSaved = new AtomicBoolean();
+        try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> switch (String.join(" ", arguments)) {
+            case "CONFIG GET aclfile" -> "*2\r\n$7\r\naclfile\r\n$5\r\nusers\r\n";
+            case "CONFIG REWRITE" -> "-ERR The server is running without a config file\r\n";
+            case "ACL SAVE" -> {
+                isAclSaved.set(true);
+                yield "+OK\r\n";
+            }
+            default -> answerInfoAsRedis6(arguments);
+        })) {
+            assertThat(runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
+                            .assertSuccess()
+                            .stderr())
+                    .contains("only until it restarts");
+        }
+
+        assertThat(isAclSaved).isTrue();
     }
 
     @Test
@@ -446,6 +464,15 @@ class TransferFaultTest {
             }
             return null;
         });
+    }
+
+    private String answerInfoAsRedis6(List<String> arguments) {
+        if (!arguments.getFirst().equals("INFO")) {
+            return null;
+        }
+        String info = source.info(arguments.size() == 1 ? "default" : arguments.getLast())
+                .replaceFirst("redis_version:.*", "redis_version:6.2.6");
+        return "$" + info.length() + "\r\n" + info + "\r\n";
     }
 
     private String readRunId() {

@@ -68,16 +68,21 @@ final class SourceFence {
 
     /** Writes the fence to the server's files, so that it outlasts a restart. Returns the operator's last steps. */
     String saveFence() throws IOException {
-        Object reply = connection.executeCommand("CONFIG", "REWRITE");
-        if (exemptsScripts
-                && !(reply instanceof ErrorReply)
-                && !readTextSetting("aclfile").isEmpty()) {
-            reply = connection.executeCommand("ACL", "SAVE");
+        List<String> failures = new ArrayList<>();
+        boolean hasAclFile = exemptsScripts && !readTextSetting("aclfile").isEmpty();
+        if (connection.executeCommand("CONFIG", "REWRITE") instanceof ErrorReply error) {
+            failures.add("it cannot save its settings (" + error.message() + "); put min-replicas-to-write"
+                    + (exemptsScripts && !hasAclFile ? " and -@scripting for each user" : "")
+                    + " in its start options");
         }
-        return (reply instanceof ErrorReply error
-                        ? "The source refuses writes only until it restarts, because it cannot save its settings ("
-                                + error.message() + "); put min-replicas-to-write in its start options"
-                        : "The source refuses writes, and CONFIG REWRITE has saved that setting")
+        if (hasAclFile && connection.executeCommand("ACL", "SAVE") instanceof ErrorReply error) {
+            failures.add(
+                    "it cannot save its users (" + error.message() + "); put -@scripting for each in its ACL file");
+        }
+        return (failures.isEmpty()
+                        ? "The source refuses writes, and CONFIG REWRITE has saved that setting"
+                        : "The source refuses writes only until it restarts, because "
+                                + String.join(". Also, ", failures))
                 + ". After the switch, check that it is still the primary, with run_id:" + runId;
     }
 

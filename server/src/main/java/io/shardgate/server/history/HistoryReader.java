@@ -231,6 +231,14 @@ public final class HistoryReader {
         return consistentMillis;
     }
 
+    /** Returns whether the last point that was read has the write of {@code key}'s shard with {@code sequence}. */
+    boolean hasWrite(byte[] key, long sequence) {
+        return historyPoint
+                .findChainOfKey(archive.clusterId(), key)
+                .filter(chain -> sequence <= chain.sequence() && chain.findKeptSequence(sequence) == sequence)
+                .isPresent();
+    }
+
     /** Returns the sequence up to which the history of {@code shardId} was read. */
     long getSequence(int shardId) {
         return feed.getDeliveredSequence(shardId);

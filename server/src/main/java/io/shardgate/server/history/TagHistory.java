@@ -92,9 +92,10 @@ public final class TagHistory implements HistoryReader.Listener {
         return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
     }
 
-    /** Returns whether a forced recovery has undone the later write with {@code sequence}. */
+    /** Returns whether a forced recovery has undone the later write with {@code sequence}. The loss of a copy of the cluster may cover live writes. */
     public boolean isLost(long sequence) {
-        return lostRanges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last());
+        return lostRanges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last())
+                && !reader.hasWrite(tag.createKey(), sequence);
     }
 
     /** Returns why the result of {@link #readKeys} may be wrong. See {@link SuspectPoints}. */

@@ -115,6 +115,13 @@ final class ArchivedShard implements RecordReader {
         return writePoint(number, timeMillis, PointName.Kind.CONSISTENT);
     }
 
+    /** Writes an incomplete point with {@code chains}, which this shard's later points do not continue. */
+    void writeChains(long timeMillis, ShardChain... chains) throws IOException {
+        archive.writePoint(
+                new PointName(++pointNumber, timeMillis, PointName.Kind.INCOMPLETE),
+                new RestorePoint(backupId, FormatLevels.MAX_SUPPORTED, List.of(), List.of(chains), List.of(), 0));
+    }
+
     private PointName writePoint(long number, long timeMillis, PointName.Kind kind) throws IOException {
         pointNumber = number;
         PointName name = new PointName(number, timeMillis, kind);

@@ -13,7 +13,6 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.WriteResult;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
@@ -119,9 +118,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
         List<ShardChain> children = List.of(
                 new ShardChain(16_384, 100, 100, List.of(new SequenceRange(1, 1, 99)), null, 0),
                 new ShardChain(32_768, 0, 5, List.of(), null, 0));
-        shard.archive.writePoint(
-                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
-                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), children, List.of(), 0));
+        shard.writeChains(30_000, children.getFirst(), children.getLast());
         expectsGaps = true;
 
         reader.readNewPoints();
@@ -134,9 +131,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
         shard.runWrite(11_000, "SET {ann} 1");
         shard.writePoint(20_000);
         ShardChain copyChain = new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0);
-        shard.archive.writePoint(
-                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
-                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(copyChain), List.of(), 0));
+        shard.writeChains(30_000, copyChain);
         shard.backupId++;
         shard.writePoint(4, 40_000);
         shard.runWrite(41_000, "SET {ann} 2");

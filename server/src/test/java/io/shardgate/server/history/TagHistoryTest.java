@@ -7,11 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.shardgate.backup.format.ConflictName;
-import io.shardgate.backup.format.PointName;
-import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.keyspace.KeyChange;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.Slots;
@@ -130,15 +127,29 @@ class TagHistoryTest {
         shard.runWrite(13_000, "SET {ann} axe");
         shard.writePoint(20_000);
         ShardChain recovered = new ShardChain(0, 100, 100, List.of(new SequenceRange(3, 3, 99)), null, 0);
-        shard.archive.writePoint(
-                new PointName(3, 30_000, PointName.Kind.INCOMPLETE),
-                new RestorePoint(1, FormatLevels.MAX_SUPPORTED, List.of(), List.of(recovered), List.of(), 0));
+        shard.writeChains(30_000, recovered);
 
         TagHistory history = readHistory(11_000);
 
         assertThat(laterWrites)
                 .extracting(write -> history.isLost(write.sequence()))
                 .containsExactly(false, true);
+    }
+
+    @Test
+    void liveWriteInTheLostRangeOfACopyIsNotLost() throws IOException {
+        shard.writePoint(20_000);
+        shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0));
+        shard.backupId++;
+        shard.writePoint(40_000);
+        shard.runWrite(41_000, "SET {ann} sword");
+        shard.writePoint(50_000);
+
+        TagHistory history = readHistory(15_000);
+
+        assertThat(laterWrites)
+                .extracting(write -> history.isLost(write.sequence()))
+                .containsExactly(false);
     }
 
     @Test
