@@ -9,19 +9,22 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from .archive import ARCHIVE_KINDS, Archive, check_restore_points
 from .checker import check_history
 from .cluster import Cluster
 from .damage import SCRUB_OPTIONS, DamageDriver
 from .faults import FaultDriver
 from .handoffs import HandoffDriver
-from .history import load_history
+from .history import load_history, partition_attempts
 from .identity import IdentityDriver
 from .recovery import RecoveryDriver, RecoveryWorkload
 from .recovery_checker import check_recovery_history
 from .restore import RestoreDriver
+from .rolling_upgrade import RollingUpgradeDriver
 from .upgrade import UpgradeDriver
 from .workload import LoadSettings, Workload, record_load
 
@@ -53,10 +56,16 @@ def parse_arguments() -> argparse.Namespace:
     faults = local.add_mutually_exclusive_group()
     faults.add_argument("--faults", choices=DRIVERS, default="random")
     faults.add_argument("--upgrade-from", type=Path, help="start with this launcher of release 0.1.0, and upgrade")
+    faults.add_argument(
+        "--rolling-upgrade-from",
+        type=Path,
+        help="start with this launcher of release 0.3.0 or later; upgrade, roll back and upgrade",
+    )
+    local.add_argument("--backup", action="store_true", help="run a continuous backup, and check two restores of it")
     local.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/shardgate")
     local.add_argument("--groups", type=int, default=2, choices=range(2, 9))
     local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 90 shards")
-    local.add_argument("--splits", type=int, default=0, help="about this many shards are split during the run")
+    local.add_argument("--splits", type=int, help="about this many shards are split; by default 2 a minute, at least 4")
     local.add_argument("--pool-shards", type=int, default=0, help="shards of a second pool with half of the players")
     local.add_argument("--tls", action="store_true", help="use TLS on every connection; needs openssl")
     local.add_argument("--full-disks", action="store_true", help="keep the data in tmpfs volumes, and fill them")
@@ -65,7 +74,15 @@ def parse_arguments() -> argparse.Namespace:
     remote.add_argument("--recovery-seconds", type=float, default=10, help="delay before the final reads")
     remote.add_argument("--wrong-clocks", action="store_true", help="an old request ID may take effect, at most once")
     commands.add_parser("check", help="check a recorded history").add_argument("history", type=Path)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.command == "local":
+        if arguments.upgrade_from and arguments.splits:
+            parser.error("--splits needs format level 4 from the start, so it excludes --upgrade-from")
+        if arguments.backup and (arguments.upgrade_from or arguments.faults in ("recovery", "restore")):
+            parser.error("--backup excludes --upgrade-from, --faults recovery and --faults restore")
+        if arguments.splits is None:
+            arguments.splits = 0 if arguments.upgrade_from else max(4, round(2 * arguments.minutes))
+    return arguments
 
 
 def print_report(history_path: Path, driver_failures: list[str]) -> int:
@@ -75,10 +92,14 @@ def print_report(history_path: Path, driver_failures: list[str]) -> int:
         print(f"{count:9} {kind} {status}")
     acknowledged = [attempt for attempt in attempts if attempt.outcome == "OK"]
     print(f"{sum(attempt.is_multiplexed for attempt in acknowledged):9} OK in CALL")
+    print(f"{sum(attempt.has_child_entry for attempt in acknowledged):9} OK in CALL with the entry of a child")
     print(f"{sum(attempt.is_large for attempt in acknowledged):9} OK large writes")
     print(f"{sum(attempt.content_version is not None for attempt in acknowledged):9} OK content reads")
     has_data_loss = any(attempt.kind == "data_loss" for attempt in attempts)
-    violations = check_recovery_history(attempts) if has_data_loss else check_history(settings, attempts)
+    restored_reads, attempts = partition_attempts(attempts, ARCHIVE_KINDS)
+    violations = (check_recovery_history if has_data_loss else check_history)(settings, attempts)
+    if restored_reads:
+        violations += check_restore_points(restored_reads, attempts)
     for rule, count in Counter(violation.rule for violation in violations).items():
         print(f"VIOLATION {rule}: {count}")
         for violation in [violation for violation in violations if violation.rule == rule][:3]:
@@ -113,12 +134,13 @@ def create_load_settings(
     )
 
 
-def enter_network_namespace(launcher: Path) -> None:
+def enter_network_namespace(launchers: list[Path]) -> None:
     """Replaces this process with a copy in new network and mount namespaces, unless it is that copy."""
     namespace = os.readlink("/proc/self/ns/net")
     if os.environ.get(NAMESPACE_VARIABLE, namespace) == namespace:
         # A checkout builds here, while Maven still has a network.
-        subprocess.run([launcher, "--version"], check=True)
+        for launcher in launchers:
+            subprocess.run([launcher, "--version"], check=True)
         command = [
             "unshare",
             "--map-root-user",
@@ -133,7 +155,8 @@ def enter_network_namespace(launcher: Path) -> None:
 
 
 def run_local(arguments: argparse.Namespace) -> int:
-    enter_network_namespace(arguments.launcher)
+    first_launcher = arguments.upgrade_from or arguments.rolling_upgrade_from or arguments.launcher
+    enter_network_namespace([first_launcher, arguments.launcher])
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
     output_directory = arguments.output_directory.resolve()
@@ -143,7 +166,7 @@ def run_local(arguments: argparse.Namespace) -> int:
     if arguments.faults == "damage":
         storage_options += SCRUB_OPTIONS
     cluster = Cluster(
-        arguments.upgrade_from or arguments.launcher,
+        first_launcher,
         output_directory,
         arguments.groups,
         storage_options,
@@ -158,14 +181,18 @@ def run_local(arguments: argparse.Namespace) -> int:
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)
         settings.has_hash_tag_order = lambda: not cluster.is_first_release
         settings.has_ordered_wait = settings.has_trades = arguments.upgrade_from is None
-        create_driver = (
-            partial(UpgradeDriver, arguments.launcher) if arguments.upgrade_from else DRIVERS[arguments.faults]
-        )
+        archive = Archive(cluster, arguments.seed, settings.duration_seconds) if arguments.backup else None
+        create_driver: Callable[[Cluster, int, float, float], FaultDriver] = DRIVERS[arguments.faults]
+        if arguments.upgrade_from or arguments.rolling_upgrade_from:
+            create_driver = partial(
+                UpgradeDriver if arguments.upgrade_from else RollingUpgradeDriver, arguments.launcher
+            )
         driver = create_driver(cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
         if arguments.splits:
             driver.start_splits(arguments.seed, arguments.splits)
         create_workload = RecoveryWorkload if isinstance(driver, RecoveryDriver) else Workload
-        asyncio.run(record_load(settings, history_path, driver.wait_for_recovery, create_workload))
+        restore_next_point = archive.restore_next_point if archive else lambda: False
+        asyncio.run(record_load(settings, history_path, driver.wait_for_recovery, create_workload, restore_next_point))
         (output_directory / "status.json").write_text(cluster.run_command("status").stdout)
     finally:
         cluster.kill_processes()

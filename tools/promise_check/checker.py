@@ -1,16 +1,25 @@
 """Checks a history against the promises. Each rule yields the violations that it finds."""
 
 from bisect import bisect_left
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import accumulate, groupby, pairwise
 
 from .content import ABSENT_DIGEST
-from .history import Attempt, RunSettings, Violation
+from .erasure import ERASURE_KINDS, check_account
+from .history import (
+    CLOCK_SKEW_SECONDS,
+    STORED_STATUSES,
+    UNKNOWN_STATUSES,
+    Attempt,
+    RunSettings,
+    Violation,
+    group_attempts,
+    partition_attempts,
+)
+from .leases import LEASE_KINDS, check_lease
+from .request_ids import REQUEST_ID_KINDS, check_request_id
 from .trades import TRADE_KINDS, check_trades
 
-UNKNOWN_STATUSES = ("TIMEOUT", "DISCONNECTED")
-STORED_STATUSES = ("OK", "REJECTED", "TXNABORT")
 EXPECTED_STATUSES = {
     "write": (*STORED_STATUSES, "TIMEOUT", "REQIDEXPIRED"),
     "conflicting_write": ("REQIDREUSED", "REQIDEXPIRED", "TIMEOUT"),
@@ -19,19 +28,13 @@ EXPECTED_STATUSES = {
     "unauthenticated_write": ("NOAUTH",),
     "tag_pipeline": ("OK", "TIMEOUT"),
     "inventory_write": ("OK", "TIMEOUT"),
+    "cancellation": ("OK", "TIMEOUT", "REQIDEXPIRED"),
+    "lease_write": ("OK", "TIMEOUT"),
+    "account_write": ("OK", "TIMEOUT"),
+    "erasure": ("OK", "TIMEOUT"),
 }
-# The allowed difference between the clocks of the load and of the storage nodes.
-CLOCK_SKEW_SECONDS = 1
 # The time within which a group has to detect that its volumes have free space again.
 MAX_SPACE_REPORT_SECONDS = 3
-
-
-def group_attempts(attempts: Iterable[Attempt], get_key: Callable[[Attempt], str]) -> dict[str, list[Attempt]]:
-    groups = defaultdict(list)
-    for attempt in attempts:
-        if key := get_key(attempt):
-            groups[key].append(attempt)
-    return groups
 
 
 def get_position(attempt: Attempt) -> int:
@@ -88,7 +91,7 @@ class PlayerChecker:
                 yield Violation("acknowledged write lost", sends)
             if sends[0].is_final and "OK" not in statuses:
                 yield Violation("final state unwritable", sends[-1:])
-            has_stored_failure = not statuses.isdisjoint(("REJECTED", "TXNABORT"))
+            has_stored_failure = not statuses.isdisjoint(("REJECTED", "TXNABORT", "REQIDREUSED"))
             is_applicable = sends[0].kind == "write" and not statuses.isdisjoint(("OK", *UNKNOWN_STATUSES))
             if write_id in ledger and (has_stored_failure or not is_applicable):
                 yield Violation("refused write applied", sends)
@@ -179,11 +182,10 @@ def check_errors(settings: RunSettings, attempts: list[Attempt]) -> Iterator[Vio
     full_groups = [attempt for attempt in attempts if attempt.kind == "full_group"]
 
     def may_lack_space(attempt: Attempt) -> bool:
-        shard_id = settings.get_shard(attempt.player) if attempt.player else None
         return any(
             attempt.start_time < interval.end_time + MAX_SPACE_REPORT_SECONDS
             and interval.start_time < attempt.end_time
-            and shard_id not in interval.other_shard_ids
+            and (not attempt.player or settings.may_affect(interval, attempt.player))
             for interval in full_groups
         )
 
@@ -195,6 +197,11 @@ def check_errors(settings: RunSettings, attempts: list[Attempt]) -> Iterator[Vio
             status = "TRYAGAIN"
         if status == "NOSPACE" and attempt.kind in EXPECTED_STATUSES and may_lack_space(attempt):
             status = "TRYAGAIN"
+        # check_request_id and check_account judge these replies.
+        if (status == "REQIDREUSED" and attempt.is_cancellable) or (
+            status == "REQIDEXPIRED" and attempt.kind == "account_write"
+        ):
+            continue
         if status not in (*EXPECTED_STATUSES.get(attempt.kind, ("OK",)), "TRYAGAIN", "DISCONNECTED"):
             yield Violation("unexpected reply", [attempt])
         if status == "REQIDEXPIRED" and (attempt.request_id_age or 0) < settings.retention_seconds - CLOCK_SKEW_SECONDS:
@@ -268,13 +275,15 @@ def check_key_scans(attempts: list[Attempt], players: dict[str, PlayerChecker]) 
                 yield Violation("scan missed an entry", [scan], player)
 
 
+def create_player_checkers(attempts: list[Attempt]) -> dict[str, PlayerChecker]:
+    _, attempts = partition_attempts(attempts, (*LEASE_KINDS, *ERASURE_KINDS, *REQUEST_ID_KINDS))
+    groups = group_attempts(attempts, lambda attempt: attempt.player)
+    return {player: PlayerChecker(player_attempts) for player, player_attempts in groups.items()}
+
+
 def check_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violation]:
-    trade_attempts = [attempt for attempt in attempts if attempt.kind in TRADE_KINDS]
-    attempts = [attempt for attempt in attempts if attempt.kind not in TRADE_KINDS]
-    players = {
-        player: PlayerChecker(player_attempts)
-        for player, player_attempts in group_attempts(attempts, lambda attempt: attempt.player).items()
-    }
+    trade_attempts, attempts = partition_attempts(attempts, TRADE_KINDS)
+    players = create_player_checkers(attempts)
     violations = [
         *check_errors(settings, attempts),
         *check_key_scans(attempts, players),
@@ -282,6 +291,16 @@ def check_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violat
         *check_inventories(attempts),
         *check_trades(settings, trade_attempts),
     ]
+    for kinds, check_attempts in ((LEASE_KINDS, check_lease), (ERASURE_KINDS, check_account)):
+        kind_attempts, attempts = partition_attempts(attempts, kinds)
+        for player_attempts in group_attempts(kind_attempts, lambda attempt: attempt.player).values():
+            violations += check_attempts(player_attempts)
+    request_id_attempts, attempts = partition_attempts(attempts, REQUEST_ID_KINDS)
+    for write_id, write_attempts in group_attempts(request_id_attempts, lambda attempt: attempt.write_id).items():
+        player = players[write_attempts[0].player]
+        violations += check_request_id(
+            settings, write_attempts, player.writes[write_id], write_id in (player.ledger or {})
+        )
     for checker in players.values():
         violations += checker.check_all()
     for session_attempts in group_attempts(attempts, lambda attempt: attempt.session).values():

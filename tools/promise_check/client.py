@@ -14,31 +14,33 @@ from .content import (
     compute_digest,
     format_key,
 )
-from .history import Attempt, Kind, RunSettings
-from .resp import NO_SEQUENCE, Command, ErrorReply, Router
+from .entries import NO_SEQUENCE, SessionEntries, get_sequence, is_open_ended
+from .history import Attempt, Kind, RunSettings, list_path
+from .resp import Call, Command, ErrorReply, Router
 
 CONTENT_HASH_COMMANDS = ("HGETALL", "HLEN", "KEYVERSION")
-FOLDED_KIND_SHIFT = 56
-FOLDED_KINDS = (0x50, 0x51)
+# The errors of a command that has run, which can reveal state without a sequence.
+COMMAND_ERROR_PREFIXES = ("ERR", "WRONGTYPE", "TXNABORT")
 
 
 @dataclass
 class Session:
-    """A multiplexed session keeps `entries`, from shard to sequence, in place of the token."""
+    """A multiplexed session keeps `entries` in place of the token."""
 
     name: str
     is_multiplexed: bool = False
+    # True for a multiplexed session without TRANSACTIONS, SPLITS and ENTRIES, like one of release 0.2.0's client.
+    is_legacy: bool = False
     token: str = "NEW"
     step: int = 0
-    entries: dict[int, int] = field(default_factory=dict)
-    # The shards on which a duplicate write returned no sequence in the current step.
-    unknown_shards: set[int] = field(default_factory=set)
+    entries: SessionEntries = field(default_factory=SessionEntries)
 
     def finish_step(self) -> None:
         """Must be called while the session has no request in flight."""
         self.step += 1
-        while self.unknown_shards:
-            self.entries.pop(self.unknown_shards.pop(), None)
+
+    def copy_session(self) -> "Session":
+        return replace(self, entries=self.entries.copy_entries())
 
 
 @dataclass
@@ -58,6 +60,7 @@ class Write:
     # Ignored if the write has content.
     patches_content: bool = False
     omits_key_version: bool = False
+    is_cancellable: bool = False
 
     def build_steps(self, attempt: Attempt) -> list[Command]:
         """Sets the content digest of `attempt`."""
@@ -169,18 +172,23 @@ class RecordingClient:
     def select_router(self) -> Router:
         return self.generator.choice(self.routers)
 
+    def create_session(self, name: str) -> Session:
+        is_multiplexed = self.generator.random() < 0.5
+        is_legacy = is_multiplexed and (not self.settings.has_trades or self.generator.random() < 0.25)
+        return Session(name, is_multiplexed, is_legacy)
+
     def begin_attempt(self, kind: Kind, player: str, router: Router, session: Session | None = None) -> Attempt:
         attempt = Attempt(kind, player, self.get_time(), router=router.address)
         if session:
             attempt.session, attempt.step = session.name, session.step
-            attempt.is_multiplexed = session.is_multiplexed
+            attempt.is_multiplexed, attempt.is_legacy = session.is_multiplexed, session.is_legacy
         return attempt
 
     def begin_write(self, write: Write, router: Router, session: Session | None = None) -> Attempt:
         attempt = self.begin_attempt(write.kind, write.player, router, session)
         attempt.write_id, attempt.request_id = write.write_id, write.request_id
         attempt.required_position, attempt.is_large = write.required_position, write.is_large
-        attempt.is_final = write.is_final
+        attempt.is_final, attempt.is_cancellable = write.is_final, write.is_cancellable
         return attempt
 
     def record_attempt(self, attempt: Attempt) -> None:
@@ -201,23 +209,66 @@ class RecordingClient:
             session.token = reply.token
         return reply
 
-    async def execute_transaction(
-        self, attempt: Attempt, router: Router, command: Command, session: Session | None, is_fresh: bool = False
-    ) -> None:
-        """Sends `command` plain, in SESSION or in CALL, and stores the result in `attempt`."""
+    def find_path(self, player: str, is_legacy: bool) -> tuple[int, ...]:
+        root_id, *child_ids = self.settings.list_shard_ids(player)
+        return (
+            root_id,
+            *(child_id for child_id in child_ids if not is_legacy and child_id in self.routers[0].child_ids),
+        )
+
+    async def execute_call(
+        self, attempt: Attempt, router: Router, players: list[str], command: Command, session: Session, is_fresh: bool
+    ) -> Any:
+        entries, fold_count = session.entries, session.entries.fold_count
+        path, *participant_paths = (self.find_path(player, session.is_legacy) for player in players)
+        entry = entries.get_entry(path)
+        call = Call(
+            entry, is_fresh or (entry != NO_SEQUENCE and path not in entries.entries), attempt.request_id, command
+        )
+        for participant_path in participant_paths:
+            if (participant_entry := entries.get_entry(participant_path)) != NO_SEQUENCE:
+                call.participant_entries[participant_path[-1]] = participant_entry
+        attempt.has_open_ended_entry = is_open_ended(entry)
+        attempt.has_child_entry = len(path) > 1 and not call.is_fresh and 0 <= entry == get_sequence(entry)
+        encoded_entry, reply = await router.execute_call(call, session.is_legacy)
+        path = self.find_path(players[0], session.is_legacy)
+        may_show_transaction = encoded_entry < NO_SEQUENCE
+        new_entry = -3 - encoded_entry if may_show_transaction else encoded_entry
+        if new_entry != NO_SEQUENCE:
+            entries.raise_entry(path, new_entry, entry, fold_count)
+        elif reply.message.startswith(COMMAND_ERROR_PREFIXES) if isinstance(reply, ErrorReply) else attempt.request_id:
+            entries.fold_entry(path)
+        if may_show_transaction:
+            for shard_id, sequence in call.participants:
+                entries.add_participant(list_path(shard_id), sequence, call.participant_entries.get(shard_id))
+            entries.fold_other_entries(path)
+        return reply
+
+    async def execute_request(
+        self,
+        attempt: Attempt,
+        router: Router,
+        players: list[str],
+        command: Command,
+        session: Session | None,
+        is_fresh: bool = False,
+    ) -> Any:
+        """Sends `command` plain, in SESSION or in CALL, and stores an error in `attempt`. `players` are its hash tags."""
         if session and session.is_multiplexed:
-            shard = self.settings.get_shard(attempt.player)
-            entry = session.entries.get(shard, NO_SEQUENCE)
-            attempt.has_folded_entry = entry >> FOLDED_KIND_SHIFT in FOLDED_KINDS
-            sequence, reply = await router.execute_call([entry, int(is_fresh), attempt.request_id, *command])
-            if sequence != NO_SEQUENCE:
-                session.entries[shard] = max(sequence, session.entries.get(shard, NO_SEQUENCE))
-            elif attempt.write_id and not isinstance(reply, ErrorReply):
-                session.unknown_shards.add(shard)
+            reply = await self.execute_call(attempt, router, players, command, session, is_fresh)
         else:
             options = ["REQID", attempt.request_id] if attempt.request_id else ["FRESH"] if is_fresh else []
             reply = await self.execute_command(router, [*options, *command] if session else command, session)
-        parse_transaction(attempt, reply)
+        if isinstance(reply, ErrorReply):
+            attempt.outcome = reply.message
+        return reply
+
+    async def execute_transaction(
+        self, attempt: Attempt, router: Router, command: Command, session: Session | None, is_fresh: bool = False
+    ) -> None:
+        parse_transaction(
+            attempt, await self.execute_request(attempt, router, [attempt.player], command, session, is_fresh)
+        )
 
     async def send_write(self, write: Write, session: Session | None) -> Attempt:
         router = self.select_router()

@@ -39,6 +39,7 @@ class Node:
     host: str
     data_directory: Path
     log_path: Path
+    launcher: Path
     # None if the cluster has no TLS.
     tls_context: ssl.SSLContext | None
     volume: Volume | None = None
@@ -91,6 +92,7 @@ class Cluster:
         uses_tls: bool,
         uses_volumes: bool,
     ) -> None:
+        # The launcher of commands and of new nodes.
         self.launcher = launcher
         # True while `launcher` is that of release 0.1.0.
         self.is_first_release = False
@@ -126,7 +128,9 @@ class Cluster:
             self.authority.issue_certificate(host)
             tls_context = ssl.create_default_context(cafile=self.authority.certificate_path)
         volume = Volume(directory) if self.uses_volumes and role != "router" else None
-        self.nodes[node_id] = Node(node_id, role, host, directory / "current", log_path, tls_context, volume)
+        self.nodes[node_id] = Node(
+            node_id, role, host, directory / "current", log_path, self.launcher, tls_context, volume
+        )
         return self.nodes[node_id]
 
     def remove_node(self, node: Node) -> None:
@@ -138,7 +142,7 @@ class Cluster:
             del self.nodes[node.node_id]
 
     def start_node(self, node: Node) -> None:
-        command = [*self.network.get_command_prefix(node.host), str(self.launcher), node.role]
+        command = [*self.network.get_command_prefix(node.host), str(node.launcher), node.role]
         command += [f"--node-id={node.node_id}", f"--listen={node.get_address()}", self.coordinator_option]
         command += ["--enable-fault-injection", "--cores=2", "--memory=512MiB", *self.tls_options]
         if self.authority:
@@ -179,11 +183,19 @@ class Cluster:
         self.run_until_success("cluster", "init", f"--shards={shard_count}", *pool_options)
         self.wait_until_recovered(list(self.nodes.values()))
 
-    def run_until_success(self, *arguments: str) -> None:
+    def run_until_success(self, *arguments: str) -> str:
+        """Returns the output of the successful run."""
+        results: list[subprocess.CompletedProcess[str]] = []
+
+        def has_succeeded() -> bool:
+            results.append(self.run_command(*arguments))
+            return results[-1].returncode == 0
+
         try:
-            wait_until(lambda: self.run_command(*arguments).returncode == 0, f"{' '.join(arguments)} succeeds")
+            wait_until(has_succeeded, f"{' '.join(arguments)} succeeds")
         except TimeoutError as error:
-            raise TimeoutError(f"{error}; a further attempt printed {self.run_command(*arguments).stderr!r}") from None
+            raise TimeoutError(f"{error}; the last attempt printed {results[-1].stderr!r}") from None
+        return results[-1].stdout
 
     def wait_until_recovered(self, nodes: list[Node], start_time: float | None = None) -> None:
         """Waits until all `nodes` are ready, and every group that contains one of them is healthy."""

@@ -52,6 +52,9 @@ class FaultDriver:
         self.end_time = self.start_time + duration_seconds
         self.event_counts: Counter[str] = Counter()
         self.failures: list[str] = []
+        self.has_splits = False
+        # The shards that the last status has listed after a split.
+        self.shard_ids: list[int] = []
         # The intervals that the checker needs. Their times are those of time.monotonic().
         self.fault_intervals: list[Attempt] = []
         # Contains a group only until it has recovered from its fault.
@@ -72,6 +75,7 @@ class FaultDriver:
 
     def start_splits(self, seed: int, split_count: int) -> None:
         """Spreads about `split_count` splits over the run."""
+        self.has_splits = True
         action = partial(self.split_random_shard, (self.end_time - self.start_time) / split_count)
         thread = threading.Thread(target=self.run_loop, args=(action, 0, random.Random(f"{seed}/splits")), daemon=True)
         self.threads.append(thread)
@@ -84,6 +88,11 @@ class FaultDriver:
             result = self.cluster.run_command("split", shard_option, "--timeout=20s")
             event = "split completed" if result.returncode == 0 else "split refused"
             self.log_event(event, f"{shard_option} {result.stderr.strip()}")
+            self.shard_ids = [shard["id"] for shard in (self.cluster.get_status() or {}).get("shards", shards)]
+
+    def list_missing_events(self) -> list[str]:
+        """Returns what the run had to achieve, but has not."""
+        return ["a completed split"] if self.has_splits and not self.event_counts["split completed"] else []
 
     def list_move_actions(self) -> list[Action]:
         """Each action of this list and of the next is repeated on a thread of its own."""
@@ -114,6 +123,7 @@ class FaultDriver:
         """Returns `fault_intervals`."""
         for thread in self.threads:
             thread.join()
+        self.failures += [f"the run has ended before {event}" for event in self.list_missing_events()]
         try:
             self.cluster.wait_until_recovered(list(self.cluster.nodes.values()))
         except (TimeoutError, RuntimeError) as error:

@@ -12,6 +12,7 @@ from functools import partial
 
 from .cluster import Node
 from .faults import Action, FaultDriver
+from .history import list_path
 
 MOVING_SHARD_COUNT = 4
 FAULTS = ["kill", "kill", "kill three", "pause", "isolate", "isolate with router", "cut from group", "cut one way"]
@@ -31,7 +32,9 @@ class HandoffDriver(FaultDriver):
             *(partial(action, nodes) for nodes in self.cluster.groups for action in actions),
         ]
 
-    def move_to_next_group(self, shard: int, group_ids: Iterator[int], _: random.Random) -> None:
+    def move_to_next_group(self, root_id: int, group_ids: Iterator[int], _: random.Random) -> None:
+        """After a split, moves one of the descendants."""
+        shard = min((shard_id for shard_id in self.shard_ids if list_path(shard_id)[0] == root_id), default=root_id)
         self.move_shard(f"--shard={shard}", f"--to-group={next(group_ids)}", "--max-freeze=5s")
 
     def abort_move_after_delay(self, generator: random.Random) -> None:

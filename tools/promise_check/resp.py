@@ -5,12 +5,17 @@ import itertools
 import ssl
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
+
+from .entries import NO_SEQUENCE, widen_entry
+from .history import list_path
 
 REPLY_TIMEOUT_SECONDS = 4
 CONNECTION_ERRORS = (OSError, EOFError)
-NO_SEQUENCE = -1
+# The options that a router of the current release and one of 0.3.0 accept.
+SESSION_OPTIONS = (("TRANSACTIONS", "SPLITS", "ENTRIES"), ("TRANSACTIONS", "SPLITS"))
+LEGACY_OPTIONS = ((),)
 
 Command = Sequence[str | int]
 
@@ -20,6 +25,26 @@ class ErrorReply:
     message: str
     # The token that the error of a SESSION command ends with, or empty. It is not part of `message`.
     token: str = ""
+
+
+@dataclass
+class Call:
+    entry: int
+    is_fresh: bool
+    request_id: str
+    command: Command
+    # By shard ID. A connection without ENTRIES removes them.
+    participant_entries: dict[int, int] = field(default_factory=dict)
+    # The pairs of a shard ID and a sequence that the router has pushed for this call.
+    participants: list[tuple[int, int]] = field(default_factory=list)
+
+    def build_arguments(self, has_entries_option: bool) -> Command:
+        """Returns the arguments after the call ID."""
+        if not has_entries_option:
+            self.participant_entries.clear()
+        entries = [str(self.entry if has_entries_option else widen_entry(self.entry))]
+        entries += [f"{shard_id}={entry}" for shard_id, entry in self.participant_entries.items()]
+        return [",".join(entries), int(self.is_fresh), self.request_id, *self.command]
 
 
 def describe_disconnection(error: BaseException) -> ErrorReply:
@@ -79,9 +104,11 @@ class Connection:
 class MultiplexedConnection:
     """Matches the replies of concurrent CALL commands by their call IDs."""
 
-    def __init__(self, connection: Connection, has_pools: bool) -> None:
+    def __init__(self, connection: Connection, options: list[str], child_ids: set[int]) -> None:
         self.connection = connection
-        self.has_pools = has_pools
+        self.options = options
+        self.child_ids = child_ids
+        self.participants_by_call_id: dict[int, list[tuple[int, int]]] = {}
         # Includes negative IDs and IDs beyond 32 bits.
         self.call_ids = itertools.count(-(2**40), 2**32 + 1)
         self.pending_calls: dict[int, asyncio.Future[tuple[int, Any]]] = {}
@@ -113,8 +140,15 @@ class MultiplexedConnection:
                             self.pending_calls.pop(call_id).set_result((sequence, reply))
                             fragments = asyncio.StreamReader()
                     # A router repeats this push every 250 ms while a call arrives slowly.
-                    case ["pools", list()] if self.has_pools:
+                    case ["pools", list()] if "POOLS" in self.options:
                         pass
+                    case ["shard", int(shard_id)] if "SPLITS" in self.options:
+                        self.child_ids.update(list_path(shard_id)[1:])
+                    case ["participants", [call_id, *numbers]] if (
+                        "TRANSACTIONS" in self.options and int(call_id) in self.pending_calls
+                    ):
+                        pairs = zip(map(int, numbers[::2]), map(int, numbers[1::2]), strict=True)
+                        self.participants_by_call_id[int(call_id)].extend(pairs)
                     case frame:
                         raise ValueError(f"{str(frame)[:100]} answers no pending call")
         except CONNECTION_ERRORS as error:
@@ -122,31 +156,40 @@ class MultiplexedConnection:
         except ValueError as error:
             self.fail_calls(ErrorReply(f"BADREPLY {error}"))
 
-    async def execute_call(self, arguments: Command) -> tuple[int, Any]:
-        """Returns the new sequence and the reply. `arguments` are those after the call ID."""
+    async def execute_call(self, call: Call) -> tuple[int, Any]:
+        """Returns the new sequence and the reply."""
         if self.failure:
             return NO_SEQUENCE, self.failure
         call_id = next(self.call_ids)
         future: asyncio.Future[tuple[int, Any]] = asyncio.Future()
         self.pending_calls[call_id] = future
-        self.connection.writer.write(encode_command(["CALL", call_id, *arguments]))
+        self.participants_by_call_id[call_id] = call.participants
+        self.connection.writer.write(
+            encode_command(["CALL", call_id, *call.build_arguments("ENTRIES" in self.options)])
+        )
         await asyncio.wait([future], timeout=REPLY_TIMEOUT_SECONDS)
+        del self.participants_by_call_id[call_id]
         if not future.done():
             self.fail_calls(describe_disconnection(TimeoutError()))
         return future.result()
 
 
 class Router:
-    """A pool of connections to one router, and one multiplexed connection."""
+    """A pool of connections to one router, and two multiplexed ones, of which the legacy one has no SESSION_OPTIONS."""
 
-    def __init__(self, address: str, password: str | None, tls_context: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, address: str, password: str | None, tls_context: ssl.SSLContext | None, child_ids: set[int]
+    ) -> None:
+        # The children that any router has pushed, and their ancestors below the roots.
+        self.child_ids = child_ids
         self.address = address
         self.password = password
         self.tls_context = tls_context
         self.idle_connections: list[Connection] = []
-        self.multiplex_commands = itertools.cycle([["MULTIPLEX", "FRAGMENTS"], ["MULTIPLEX"]])
+        self.fragment_options = {is_legacy: itertools.cycle([["FRAGMENTS"], []]) for is_legacy in (False, True)}
         self.multiplex_options: list[str] = []
-        self.multiplexing_task: asyncio.Task[MultiplexedConnection | ErrorReply] | None = None
+        # By is_legacy.
+        self.multiplexing_tasks: dict[bool, asyncio.Task[MultiplexedConnection | ErrorReply]] = {}
 
     @asynccontextmanager
     async def acquire_connection(self) -> AsyncIterator[Connection]:
@@ -178,28 +221,34 @@ class Router:
         except CONNECTION_ERRORS as error:
             return [describe_disconnection(error)] * len(commands)
 
-    async def open_multiplexed_connection(self) -> MultiplexedConnection | ErrorReply:
+    async def open_multiplexed_connection(self, is_legacy: bool) -> MultiplexedConnection | ErrorReply:
+        common_options = next(self.fragment_options[is_legacy]) + self.multiplex_options
         try:
             connection = await self.open_connection()
-            (reply,) = await connection.execute_pipeline([next(self.multiplex_commands) + self.multiplex_options])
+            for session_options in LEGACY_OPTIONS if is_legacy else SESSION_OPTIONS:
+                options = [*common_options, *session_options]
+                (reply,) = await connection.execute_pipeline([["MULTIPLEX", *options]])
+                if not isinstance(reply, ErrorReply):
+                    return MultiplexedConnection(connection, options, self.child_ids)
+                error_reply = reply
+                if not reply.message.startswith("ERR"):
+                    break
         except CONNECTION_ERRORS as error:
             return describe_disconnection(error)
-        if isinstance(reply, ErrorReply):
-            connection.abort_connection()
-            return reply
-        return MultiplexedConnection(connection, "POOLS" in self.multiplex_options)
+        connection.abort_connection()
+        return error_reply
 
-    async def execute_call(self, arguments: Command) -> tuple[int, Any]:
+    async def execute_call(self, call: Call, is_legacy: bool) -> tuple[int, Any]:
         """A failed connection is replaced only after a call has returned its failure, so none goes unrecorded."""
-        task = self.multiplexing_task = self.multiplexing_task or asyncio.create_task(
-            self.open_multiplexed_connection()
-        )
+        if is_legacy not in self.multiplexing_tasks:
+            self.multiplexing_tasks[is_legacy] = asyncio.create_task(self.open_multiplexed_connection(is_legacy))
+        task = self.multiplexing_tasks[is_legacy]
         connection = await task
         if isinstance(connection, ErrorReply):
             result, has_failed = (NO_SEQUENCE, connection), True
         else:
-            result = await connection.execute_call(arguments)
+            result = await connection.execute_call(call)
             has_failed = connection.failure is not None and result[1] is connection.failure
-        if has_failed and self.multiplexing_task is task:
-            self.multiplexing_task = None
+        if has_failed and self.multiplexing_tasks.get(is_legacy) is task:
+            del self.multiplexing_tasks[is_legacy]
         return result

@@ -6,11 +6,11 @@ from typing import Any
 
 from .history import Attempt
 from .recovery_checker import check_recovery_history
-from .test_checker import create_attempt, create_state
+from .test_checker import SETTINGS, create_attempt, create_state
 
 
 def list_violated_rules(attempts: list[Attempt]) -> set[str]:
-    return {violation.rule for violation in check_recovery_history(attempts)}
+    return {violation.rule for violation in check_recovery_history(SETTINGS, attempts)}
 
 
 def create_valid_history() -> dict[str, Attempt]:
@@ -53,10 +53,24 @@ class RecoveryCheckerTest(unittest.TestCase):
         read = create_attempt("read", 7, session="w1", outcome="BADTOKEN")
         self.assertEqual({"valid token refused"}, list_violated_rules([*create_valid_history().values(), read]))
 
-    def test_accepts_the_refusal_of_a_folded_entry_only_from_before_the_recovery(self) -> None:
-        for session, expected_rules in (("w1", set()), ("w2", {"valid token refused"})):
-            read = create_attempt("read", 7, session=session, outcome="BADTOKEN", has_folded_entry=True)
-            self.assertEqual(expected_rules, list_violated_rules([*create_valid_history().values(), read]))
+    def test_accepts_the_refusal_of_a_kept_write_only_without_splits_on_a_recovered_shard(self) -> None:
+        read = create_attempt("read", 7, session="w1", outcome="BADTOKEN", is_legacy=True, has_open_ended_entry=True)
+        history = create_valid_history()
+        self.assertEqual(set(), list_violated_rules([*history.values(), read]))
+        changes: dict[str, Any]
+        for changes in ({"session": "w2"}, {"is_legacy": False}, {"has_open_ended_entry": False}):
+            with self.subTest(**changes):
+                self.assertEqual(
+                    {"valid token refused"}, list_violated_rules([*history.values(), replace(read, **changes)])
+                )
+
+    def test_recovery_of_another_group_excuses_no_loss_and_no_refusal(self) -> None:
+        read = create_attempt("read", 7, session="w1", outcome="BADTOKEN", is_legacy=True, has_open_ended_entry=True)
+        history = create_valid_history()
+        history["loss"].other_shard_ids = [SETTINGS.list_shard_ids("p1")[1]]
+        violations = check_recovery_history(SETTINGS, [*history.values(), read])
+        self.assertIn("acknowledged write lost", {violation.rule for violation in violations})
+        self.assertIn(read, [item.evidence[-1] for item in violations if item.rule == "valid token refused"])
 
     def test_requires_the_refusal_of_every_token_from_before_a_restore(self) -> None:
         attempts = [*create_valid_history().values(), create_attempt("restore", 5, player="", end_time=5)]

@@ -9,14 +9,20 @@ from dataclasses import dataclass
 
 from .client import RecordingClient, Session, build_transaction
 from .content import format_key
-from .history import RETRYABLE_STATUSES, Attempt, RunSettings, Violation
-from .resp import NO_SEQUENCE, Command, ErrorReply
+from .history import (
+    RETRYABLE_STATUSES,
+    UNKNOWN_STATUSES,
+    Attempt,
+    Kind,
+    RunSettings,
+    Violation,
+)
+from .resp import Command
 
 TRADE_KINDS = ("trade", "trade_read")
 TRADE_WORKER_COUNT = 6
 MEAN_PAUSE_SECONDS = 0.03
 FINAL_TIMEOUT_SECONDS = 120
-UNKNOWN_STATUSES = ("TIMEOUT", "DISCONNECTED")
 MIN_GOLD = -200
 
 
@@ -46,32 +52,28 @@ class TradeWorkload:
     async def send_trade(self, trade: Trade, session: Session | None) -> bool:
         """Uses CALL if there is no session. Returns whether the attempt got the trade's result."""
         router = self.client.select_router()
+        session = session or Session("", is_multiplexed=True, is_legacy=self.generator.random() < 0.25)
         attempt = self.client.begin_attempt("trade", "", router, session)
-        attempt.request_id, attempt.gold, attempt.is_multiplexed = trade.request_id, trade.gold_changes, not session
-        if session:
-            command = ["REQID", trade.request_id, *trade.build_command()]
-            reply = await self.client.execute_command(router, command, session)
-        else:
-            _, reply = await router.execute_call([NO_SEQUENCE, 0, trade.request_id, *trade.build_command()])
-        if isinstance(reply, ErrorReply):
-            attempt.outcome = reply.message
-        elif reply[0]:
-            attempt.entries = dict(zip(trade.gold_changes, reply[1][2::3], strict=True))
-        else:
+        attempt.request_id, attempt.gold = trade.request_id, trade.gold_changes
+        traders = list(trade.gold_changes)
+        reply = await self.client.execute_request(attempt, router, traders, trade.build_command(), session)
+        if attempt.outcome == "OK" and reply[0]:
+            attempt.entries = dict(zip(traders, reply[1][2::3], strict=True))
+        elif attempt.outcome == "OK":
             attempt.outcome = "REJECTED"
         self.client.record_attempt(attempt)
         trade.has_unknown_attempt |= attempt.get_status() in UNKNOWN_STATUSES
         return attempt.get_status() not in RETRYABLE_STATUSES
 
-    async def send_read(self, traders: list[str], session: Session | None, is_final: bool = False) -> bool:
+    async def send_read(
+        self, traders: list[str], session: Session | None, is_final: bool = False, kind: Kind = "trade_read"
+    ) -> bool:
         router = self.client.select_router()
-        attempt = self.client.begin_attempt("trade_read", "", router, session)
+        attempt = self.client.begin_attempt(kind, "", router, session)
         attempt.is_final = is_final
         steps: list[Command] = [["HMGET", format_key(trader, "wallet"), "position", "gold"] for trader in traders]
-        reply = await self.client.execute_command(router, build_transaction(steps), session)
-        if isinstance(reply, ErrorReply):
-            attempt.outcome = reply.message
-        else:
+        reply = await self.client.execute_request(attempt, router, traders, build_transaction(steps), session)
+        if attempt.outcome == "OK":
             for trader, (position, gold) in zip(traders, reply[1], strict=True):
                 attempt.entries[trader], attempt.gold[trader] = int(position or 0), int(gold or 0)
         self.client.record_attempt(attempt)
@@ -88,8 +90,10 @@ class TradeWorkload:
             self.unknown_trades.append(trade)
 
     async def run_worker(self, duration_seconds: float) -> None:
-        own_session = Session(f"trader{next(self.identifiers)}")
+        own_session = self.client.create_session(f"trader{next(self.identifiers)}")
         while self.client.get_time() < duration_seconds:
+            if self.generator.random() < 0.01:
+                own_session = self.client.create_session(f"trader{next(self.identifiers)}")
             session = own_session if self.generator.random() < 0.7 else None
             traders = self.generator.sample(self.traders, self.generator.choice([2, 2, 2, 3, 5]))
             if self.generator.random() < 0.5:
@@ -162,17 +166,16 @@ class TradeChecker:
                 for other, other_position in state.required_positions.items():
                     required_positions[other] = max(other_position, required_positions.get(other, 0))
 
-    def check_views(self) -> Iterator[Violation]:
-        for read in (attempt for attempt in self.answered if attempt.kind == "trade_read"):
-            for trader, position in read.entries.items():
-                if position >= len(self.states[trader]):
-                    yield Violation("trade lost, repeated or applied after its refusal", [read], trader)
-                elif read.gold[trader] != self.states[trader][position].gold:
-                    yield Violation("gold not conserved", [read], trader)
-            required_positions: dict[str, int] = {}
-            self.add_required_positions(required_positions, read)
-            if is_behind(read, required_positions):
-                yield Violation("half of a trade", [read])
+    def check_view(self, read: Attempt) -> Iterator[Violation]:
+        for trader, position in read.entries.items():
+            if position >= len(self.states[trader]):
+                yield Violation("trade lost, repeated or applied after its refusal", [read], trader)
+            elif read.gold[trader] != self.states[trader][position].gold:
+                yield Violation("gold not conserved", [read], trader)
+        required_positions: dict[str, int] = {}
+        self.add_required_positions(required_positions, read)
+        if is_behind(read, required_positions):
+            yield Violation("half of a trade", [read])
 
     def check_order(self, attempts: list[Attempt], session: str, rule: str) -> Iterator[Violation]:
         """Each read of `session` must reflect the trades that those of `attempts` which ended before it have seen."""
@@ -196,7 +199,8 @@ def check_trades(settings: RunSettings, attempts: list[Attempt]) -> Iterator[Vio
     checker = TradeChecker(attempts)
     yield from checker.check_errors(settings)
     yield from checker.build_states()
-    yield from checker.check_views()
+    for read in (attempt for attempt in checker.answered if attempt.kind == "trade_read"):
+        yield from checker.check_view(read)
     yield from checker.check_order(checker.answered, "", "fresh read before a seen trade")
     for session in sorted({attempt.session for attempt in checker.answered} - {""}):
         own_attempts = [attempt for attempt in checker.answered if attempt.session == session]

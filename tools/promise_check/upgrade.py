@@ -31,6 +31,7 @@ class UpgradeDriver(FaultDriver):
                 list(executor.map(lambda node: node.kill_process(stop_signal), nodes))
             self.cluster.launcher, self.cluster.is_first_release = self.new_launcher, False
             for node in nodes:
+                node.launcher = self.new_launcher
                 self.cluster.start_node(node)
             for node in nodes[:3]:
                 time.sleep(generator.uniform(0, 1.5))

@@ -27,9 +27,12 @@ from .content import (
     select_large_content,
     select_small_content,
 )
+from .erasure import ErasureWorkload
 from .history import POOL_NAME, POOL_PREFIX, RETRYABLE_STATUSES, Attempt, RunSettings
 from .inventory import InventoryWorker
+from .leases import LeaseWorkload
 from .pipelines import send_delayed_writes, send_tag_reads, send_tag_writes
+from .request_ids import send_request_id_command
 from .resp import CONNECTION_ERRORS, Command, ErrorReply, Router, describe_disconnection
 from .trades import TradeWorkload
 
@@ -83,6 +86,10 @@ class Workload:
             InventoryWorker(client, f"{prefix}-inventory-{index}") for index in range(INVENTORY_WORKER_COUNT)
         ]
         self.trade_workloads = [TradeWorkload(client, self.players[-TRADER_COUNT:])] if settings.has_trades else []
+        self.erasure_workloads = [ErasureWorkload(client, prefix)] if settings.has_trades else []
+        self.lease_workloads = (
+            [LeaseWorkload(client, prefix)] if settings.has_trades and not settings.has_wrong_clocks else []
+        )
         self.identifiers = itertools.count()
         self.idle_sessions: deque[tuple[Session, list[str]]] = deque()
         self.recent_writes: deque[Write] = deque(maxlen=200)
@@ -93,7 +100,7 @@ class Workload:
         return self.players[self.generator.randrange(self.generator.choice([HOT_PLAYER_COUNT, PLAYER_COUNT]))]
 
     def create_session(self) -> Session:
-        return Session(f"s{next(self.identifiers)}", is_multiplexed=self.generator.random() < 0.4)
+        return self.client.create_session(f"s{next(self.identifiers)}")
 
     def create_write(self, player: str, has_request_id: bool = False) -> Write:
         write = Write(player, f"w{next(self.identifiers)}", patches_content=self.generator.random() < 0.4)
@@ -167,6 +174,25 @@ class Workload:
                 return
             write.kind = "expired_write"
         await self.client.send_write(write, session)
+
+    async def run_cancelled_write(self, session: Session, player: str) -> None:
+        """Races a write with its cancellation, and then repeats both."""
+        write = replace(self.create_write(player, has_request_id=True), is_cancellable=True)
+
+        async def cancel_write() -> None:
+            await asyncio.sleep(self.generator.choice([0, 0, 0.002, 0.02]))
+            await send_request_id_command(self.client, "cancellation", write, None)
+
+        await asyncio.gather(cancel_write(), self.client.send_write(write, session))
+        session.finish_step()
+        self.all_writes.append(write)
+        await self.client.send_write(write, session)
+        await cancel_write()
+
+    async def run_reply_query(self, session: Session, _: str) -> None:
+        if self.completed_writes:
+            write = self.generator.choice(self.completed_writes[-self.generator.choice([200, 0]) :])
+            await send_request_id_command(self.client, "reply_query", write, session)
 
     async def run_parallel_requests(self, session: Session, player: str) -> None:
         """Sends two copies of one write and two other requests in parallel, and merges any tokens."""
@@ -379,6 +405,8 @@ class Workload:
             self.run_batched_pipeline: 2,
             self.run_session_pipeline: 3,
             self.run_unauthenticated_write: 1,
+            self.run_cancelled_write: 3 if self.settings.has_trades else 0,
+            self.run_reply_query: 3 if self.settings.has_trades else 0,
         }
         while self.client.get_time() < self.settings.duration_seconds:
             if self.idle_sessions and self.generator.random() > 0.005:
@@ -412,6 +440,8 @@ class Workload:
         await asyncio.gather(
             self.run_scanner(),
             *(trades.run_load(self.settings.duration_seconds) for trades in self.trade_workloads),
+            *(leases.run_load(self.settings.duration_seconds) for leases in self.lease_workloads),
+            *(accounts.run_load(self.settings.duration_seconds) for accounts in self.erasure_workloads),
             *(worker.run_load(self.settings.duration_seconds) for worker in self.inventory_workers),
             *(self.run_worker() for _ in range(WORKER_COUNT)),
             *(self.run_ordered_worker() for _ in range(ORDERED_WORKER_COUNT)),
@@ -443,22 +473,38 @@ class Workload:
                     break
                 await asyncio.sleep(0.2)
 
+    async def read_restored_state(self) -> None:
+        deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
+        for player in self.players:
+            while (
+                await self.client.send_scan("restored_ledger", player, 1000)
+            ).outcome != "OK" and time.monotonic() < deadline:
+                await asyncio.sleep(0.2)
+        for trades in self.trade_workloads:
+            while (
+                not await trades.send_read(trades.traders, None, kind="restored_wallets")
+                and time.monotonic() < deadline
+            ):
+                await asyncio.sleep(0.2)
+
 
 async def record_load(
     settings: LoadSettings,
     history_path: Path,
     wait_for_recovery: Callable[[], list[Attempt] | None],
     create_workload: Callable[[RecordingClient, LoadSettings], Workload] = Workload,
+    restore_next_point: Callable[[], bool] = lambda: False,
 ) -> None:
-    """Runs the load, records the fault intervals that wait_for_recovery returns, and reads the final state."""
+    """Runs the load, records the fault intervals that wait_for_recovery returns, and reads the final and restored states."""
     tls_context = ssl.create_default_context(cafile=settings.tls_ca_path) if settings.tls_ca_path else None
-    routers = [Router(address, settings.password, tls_context) for address in settings.router_addresses]
+    child_ids: set[int] = set()
+    routers = [Router(address, settings.password, tls_context, child_ids) for address in settings.router_addresses]
     (info,) = await routers[0].execute_pipeline([["INFO"]])
     shard_count = re.search(r"shard_count:(\d+)", str(info))
     if not shard_count:
         raise RuntimeError(f"the INFO reply of router {routers[0].address} has no shard_count: {info}")
     run_settings = RunSettings(int(shard_count[1]), settings.retention_seconds, settings.fault_free_seconds)
-    run_settings.has_ordered_wait = settings.has_ordered_wait
+    run_settings.has_ordered_wait, run_settings.has_trades = settings.has_ordered_wait, settings.has_trades
     if pool := re.search(rf"pools:.*\b{POOL_NAME}=(\d+)", str(info)):
         run_settings.pool_shard_count = int(pool[1])
         for router in routers:
@@ -472,3 +518,5 @@ async def record_load(
             client.record_interval(interval)
         await workload.write_to_each_shard()
         await workload.read_final_state()
+        while await asyncio.to_thread(restore_next_point):
+            await workload.read_restored_state()

@@ -1,0 +1,80 @@
+"""The state of a session that uses CALL, by the rules of docs/reference/protocol.md."""
+
+from dataclasses import dataclass, field, replace
+
+NO_SEQUENCE = -1
+FOLD_SHIFT = 56
+OPEN_ENDED_PREFIX = 0x51 << FOLD_SHIFT
+EXACT_PREFIX = 0x52 << FOLD_SHIFT
+MIN_RECOVERY_GAP = 1 << 22
+
+
+def is_exact(entry: int) -> bool:
+    return entry >= EXACT_PREFIX
+
+
+def is_open_ended(entry: int) -> bool:
+    return OPEN_ENDED_PREFIX + NO_SEQUENCE <= entry < EXACT_PREFIX
+
+
+def get_sequence(entry: int) -> int:
+    return entry - (EXACT_PREFIX if is_exact(entry) else OPEN_ENDED_PREFIX if is_open_ended(entry) else 0)
+
+
+def fold_exactly(entry: int) -> int:
+    return EXACT_PREFIX + entry if 0 <= entry < 1 << FOLD_SHIFT else entry
+
+
+def widen_entry(entry: int) -> int:
+    """Returns the form of `entry` that a router without ENTRIES accepts."""
+    return OPEN_ENDED_PREFIX + get_sequence(entry) if is_exact(entry) else entry
+
+
+@dataclass
+class SessionEntries:
+    """A `path` lists the shards of one slot from the root to the smallest one that a router has pushed."""
+
+    entries: dict[tuple[int, ...], int] = field(default_factory=dict)
+    # A call unfolds an entry only if this count has not changed since the call began.
+    fold_count: int = 0
+
+    def copy_entries(self) -> "SessionEntries":
+        return replace(self, entries=self.entries.copy())
+
+    def get_entry(self, path: tuple[int, ...]) -> int:
+        """A child without an entry has its nearest ancestor's."""
+        return self.entries.get(path, self.get_entry(path[:-1])) if path else NO_SEQUENCE
+
+    def raise_entry(self, path: tuple[int, ...], new_entry: int, sent_entry: int, fold_count_at_start: int) -> None:
+        entry = self.get_entry(path)
+        sequence, new_sequence = get_sequence(entry), get_sequence(new_entry)
+        is_distant = sequence != NO_SEQUENCE and abs(sequence - new_sequence) >= MIN_RECOVERY_GAP
+        if is_distant and sent_entry not in (entry, new_sequence):
+            self.fold_entry(path, new_sequence)
+            return
+        self.fold_count += is_exact(new_entry)
+        if is_open_ended(new_entry):
+            self.entries[path] = max(entry, new_entry) if is_open_ended(entry) else new_entry
+        elif fold_count_at_start == self.fold_count:
+            self.entries[path] = max(sequence, new_sequence)
+        else:
+            prefix = OPEN_ENDED_PREFIX if is_open_ended(entry) else EXACT_PREFIX
+            self.entries[path] = prefix + max(sequence, new_sequence)
+
+    def fold_entry(self, path: tuple[int, ...], max_sequence: int | None = None) -> None:
+        """Makes the entry open-ended."""
+        sequence = get_sequence(self.get_entry(path))
+        if max_sequence is not None:
+            sequence = max_sequence if sequence == NO_SEQUENCE else min(sequence, max_sequence)
+        self.entries[path] = OPEN_ENDED_PREFIX + sequence
+        self.fold_count += 1
+
+    def add_participant(self, path: tuple[int, ...], sequence: int, sent_entry: int | None) -> None:
+        if sent_entry == self.get_entry(path):
+            self.entries[path] = sequence
+        for other_path in [*(other for other in self.entries if other[: len(path)] == path), path]:
+            self.fold_entry(other_path, sequence)
+
+    def fold_other_entries(self, path: tuple[int, ...]) -> None:
+        self.entries = {other: entry if other == path else fold_exactly(entry) for other, entry in self.entries.items()}
+        self.fold_count += 1
