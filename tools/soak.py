@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Runs a local cluster under load, constant moves and random faults, and checks that its resource use stays flat.
+"""Runs a local cluster under load, trades, expiry, a backup, moves, splits and random faults, and checks that its resource use stays flat.
 
 The first process of each group, of the routers and of the coordinators is paused but never killed, because a restart
 would hide a leak. Those processes are sampled once a minute, after a full collection. Needs JAVA_HOME to be a JDK.
 """
 
 import argparse
+import asyncio
 import json
 import os
 import random
@@ -14,12 +15,16 @@ import signal
 import statistics
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
+
+from promise_check.soak_load import run_soak_load
 
 MEBIBYTE = 1 << 20
 SAMPLE_INTERVAL_SECONDS = 60
@@ -39,6 +44,7 @@ class Soak:
         self.cluster_directory = output_directory / "cluster"
         self.generator = random.Random(seed)
         self.fault_counts: Counter[str] = Counter()
+        self.split_count = 0
 
     def build_command(self, *arguments: str) -> list[str]:
         return [str(self.launcher), *arguments, f"--dir={self.cluster_directory}"]
@@ -49,6 +55,11 @@ class Soak:
     def list_nodes(self) -> list[Node]:
         nodes: list[Node] = json.loads((self.cluster_directory / "cluster.json").read_text())["processes"]
         return nodes
+
+    def split_shard(self, shard_id: int) -> None:
+        """A fault or a move can refuse the split."""
+        if subprocess.run(self.build_command("split", f"--shard={shard_id}"), check=False).returncode == 0:
+            self.split_count += 1
 
     def inject_fault(self) -> None:
         node = self.generator.choice(self.list_nodes())
@@ -103,6 +114,9 @@ class Soak:
             start_time = time.monotonic()
             time.sleep(15)
             for minute in range(1, minutes + 1):
+                # Each split adds a store, so all of them precede the windows that are compared.
+                if minute <= minutes // 3:
+                    self.split_shard(minute - 1)
                 while time.monotonic() < start_time + minute * SAMPLE_INTERVAL_SECONDS - 10:
                     self.inject_fault()
                 for node in filter(is_sampled, self.list_nodes()):
@@ -161,11 +175,26 @@ def main() -> int:
     cluster_options = ["--routers=2", "--memory=7600MiB", "--request-id-retention=1m"]
     soak.run_command("cluster", "up", "--detach", f"--base-port={arguments.base_port}", *cluster_options)
     try:
-        bench_exit_code, series = soak.run_load(arguments.minutes, arguments.rate)
+        archive_directory = arguments.output_directory.resolve() / "archive"
+        archive_directory.mkdir()
+        soak.run_command("backup", "start", f"--to=file://{archive_directory}", "--retention=5m")
+        router_addresses = [node["address"] for node in soak.list_nodes() if node["role"] == "router"]
+        with ThreadPoolExecutor(1) as executor:
+            stop_event = threading.Event()
+            trades = executor.submit(asyncio.run, run_soak_load(router_addresses, arguments.seed, stop_event))
+            try:
+                bench_exit_code, series = soak.run_load(arguments.minutes, arguments.rate)
+            finally:
+                stop_event.set()
+            trade_count, failures = trades.result()
+        soak.run_command("backup", "verify", f"--from=file://{archive_directory}")
     finally:
         soak.run_command("cluster", "down")
+    if not soak.split_count:
+        failures.append("no split has completed")
     print(f"faults: {dict(soak.fault_counts)}; exit code of bench: {bench_exit_code}")
-    has_passed = print_trends(series) and bench_exit_code == 0
+    print(f"trades: {trade_count}; splits: {soak.split_count}", *failures, sep="\n")
+    has_passed = print_trends(series) and bench_exit_code == 0 and not failures
     print("Verdict:", "OK" if has_passed else "FAILED")
     return int(not has_passed)
 

@@ -244,6 +244,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 - [A delayed proposal replaced an accepted pool](delayed-pool-proposal.md)
 - [Each pipelined command waited for its own refresh of the pools](repeated-pool-refresh.md)
+- [A cut-off router never answered a command for an unknown pool](unknown-pool-on-a-cut-off-router.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
 - [Empty coordinators never learned a split whose group was removed](split-of-a-removed-group.md)
 - [A split ended all three members for lack of file descriptors](split-without-descriptors.md)

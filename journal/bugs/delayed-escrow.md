@@ -14,4 +14,5 @@ Recording a refusal as a permanent decline is shorter, but a buyer who met a res
 
 **Cost.** A refused step 1 takes one more write, and leaves one field with the seller.
 
-**Tests.** `ExamplesTest.delayedFirstStepDoesNotTakeAReturnedItem` and `delayedFirstStepDoesNotChargeForARefusedTrade`.
+**Tests.** The example is now one transaction: `ExamplesTest.delayedAttemptDoesNotCompleteARefusedTrade` and
+`delayedAttemptDoesNotChargeForAnItemThatTheSellerHadLacked`.

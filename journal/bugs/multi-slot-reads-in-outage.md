@@ -6,4 +6,4 @@ Found by an independent model tester of the router. In an outage, 400 of them to
 
 **Fix.** Each part that times out does so.
 
-**Test.** `PipelineFailureTest.waitsOnlyOnceForAnUnavailableGroupWithReadsOfSeveralSlots`.
+**Test.** `GroupOutageTest.longPipelineOfReadsOfSeveralSlotsWaitsOnlyOnce`.

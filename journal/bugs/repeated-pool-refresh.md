@@ -6,4 +6,4 @@ Found by an independent model tester of moves. On a router that was cut off, 20 
 
 **Fix.** Such a command is refused at once.
 
-**Test.** `AbandonedPoolWriteTest.waitsForOnlyOneFailedRefreshInAPipeline`.
+**Test.** `AbandonedPoolWriteTest.pipelineOfWritesToANewPoolWaitsOnlyOnce`.

@@ -4,6 +4,8 @@ from dataclasses import dataclass, field, replace
 
 NO_SEQUENCE = -1
 FOLD_SHIFT = 56
+# A router returns such an entry, whose value is a time, only to a session without SPLITS.
+TIME_PREFIX = 0x50 << FOLD_SHIFT
 OPEN_ENDED_PREFIX = 0x51 << FOLD_SHIFT
 EXACT_PREFIX = 0x52 << FOLD_SHIFT
 MIN_RECOVERY_GAP = 1 << 22
@@ -14,11 +16,13 @@ def is_exact(entry: int) -> bool:
 
 
 def is_open_ended(entry: int) -> bool:
-    return OPEN_ENDED_PREFIX + NO_SEQUENCE <= entry < EXACT_PREFIX
+    return TIME_PREFIX <= entry < EXACT_PREFIX
 
 
 def get_sequence(entry: int) -> int:
-    return entry - (EXACT_PREFIX if is_exact(entry) else OPEN_ENDED_PREFIX if is_open_ended(entry) else 0)
+    return entry - (
+        EXACT_PREFIX if is_exact(entry) else OPEN_ENDED_PREFIX if entry >= OPEN_ENDED_PREFIX + NO_SEQUENCE else 0
+    )
 
 
 def fold_exactly(entry: int) -> int:
@@ -47,17 +51,18 @@ class SessionEntries:
 
     def raise_entry(self, path: tuple[int, ...], new_entry: int, sent_entry: int, fold_count_at_start: int) -> None:
         entry = self.get_entry(path)
+        if is_open_ended(new_entry):
+            self.entries[path] = max(entry, new_entry)
+            return
         sequence, new_sequence = get_sequence(entry), get_sequence(new_entry)
         is_distant = sequence != NO_SEQUENCE and abs(sequence - new_sequence) >= MIN_RECOVERY_GAP
         if is_distant and sent_entry not in (entry, new_sequence):
             self.fold_entry(path, new_sequence)
             return
         self.fold_count += is_exact(new_entry)
-        if is_open_ended(new_entry):
-            self.entries[path] = max(entry, new_entry) if is_open_ended(entry) else new_entry
-        elif fold_count_at_start == self.fold_count:
+        if fold_count_at_start == self.fold_count:
             self.entries[path] = max(sequence, new_sequence)
-        else:
+        elif not is_open_ended(sequence):
             prefix = OPEN_ENDED_PREFIX if is_open_ended(entry) else EXACT_PREFIX
             self.entries[path] = prefix + max(sequence, new_sequence)
 
@@ -66,7 +71,7 @@ class SessionEntries:
         sequence = get_sequence(self.get_entry(path))
         if max_sequence is not None:
             sequence = max_sequence if sequence == NO_SEQUENCE else min(sequence, max_sequence)
-        self.entries[path] = OPEN_ENDED_PREFIX + sequence
+        self.entries[path] = sequence if is_open_ended(sequence) else OPEN_ENDED_PREFIX + sequence
         self.fold_count += 1
 
     def add_participant(self, path: tuple[int, ...], sequence: int, sent_entry: int | None) -> None:

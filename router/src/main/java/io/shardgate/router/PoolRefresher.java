@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -18,6 +19,7 @@ import io.shardgate.router.routing.RoutingTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms that the router knows every pool that has keys, before it refuses a pool's name or ends a scan. A fresh read of any
@@ -26,6 +28,7 @@ import java.util.function.Consumer;
 public final class PoolRefresher {
     private static final String UNCONFIRMED_REASON = "the router cannot confirm the cluster's list of pools";
     private static final long PROPOSAL_POLL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long MIN_OUTAGE_NANOS = MILLISECONDS.toNanos(OutageNotice.MIN_OUTAGE_MILLIS);
 
     /** What is known about the router's pools since a command arrived. */
     public enum Outcome {
@@ -40,12 +43,16 @@ public final class PoolRefresher {
 
     private record Waiter(long deadlineNanos, Consumer<Outcome> callback) {}
 
+    /** Consecutive reads that have failed, with less than an outage's duration between any two. */
+    private record FailedReads(long firstNanos, long lastNanos) {}
+
     private final Environment environment;
     private final RoutingTable routes;
     private final RequestDispatcher dispatcher;
 
     private List<Waiter> waiters = new ArrayList<>();
     private boolean isReading;
+    private @Nullable FailedReads failedReads;
 
     PoolRefresher(Environment environment, RoutingTable routes, RequestDispatcher dispatcher) {
         this.environment = environment;
@@ -57,6 +64,18 @@ public final class PoolRefresher {
     public void refreshPools(long deadlineNanos, Consumer<Outcome> callback) {
         waiters.add(new Waiter(deadlineNanos, callback));
         scheduleRead(0);
+    }
+
+    /**
+     * Returns whether reads have failed for as long as makes a shard down, while no member of any group has answered. That ends one request
+     * timeout after the last read, so that a later command tries again.
+     */
+    public boolean isEveryGroupDown() {
+        long nowNanos = environment.getNanoTime();
+        return failedReads != null
+                && failedReads.lastNanos() - failedReads.firstNanos() >= MIN_OUTAGE_NANOS
+                && nowNanos - failedReads.lastNanos() < AdmissionLimits.REQUEST_TIMEOUT_NANOS
+                && routes.listGroups().stream().noneMatch(group -> group.hasAnsweredSince(nowNanos - MIN_OUTAGE_NANOS));
     }
 
     /** Adds the pool index to the cursor of {@code page}. At the end of a pool, the cursor becomes the start of the next one. */
@@ -115,7 +134,12 @@ public final class PoolRefresher {
 
     private void finishRead(List<Waiter> batch, CallResult result) {
         boolean isConfirmed = !result.isError() && adoptCatalog(PoolCatalog.decodeReply(result.reply()));
-        long nextReadNanos = environment.getNanoTime() + PROPOSAL_POLL_NANOS;
+        long nowNanos = environment.getNanoTime();
+        long firstFailureNanos = failedReads != null && nowNanos - failedReads.lastNanos() < MIN_OUTAGE_NANOS
+                ? failedReads.firstNanos()
+                : nowNanos;
+        failedReads = result.isError() ? new FailedReads(firstFailureNanos, nowNanos) : null;
+        long nextReadNanos = nowNanos + PROPOSAL_POLL_NANOS;
         List<Waiter> remaining = new ArrayList<>();
         for (Waiter waiter : batch) {
             if (isConfirmed || dispatcher.isDeadlineNear(waiter.deadlineNanos(), nextReadNanos)) {

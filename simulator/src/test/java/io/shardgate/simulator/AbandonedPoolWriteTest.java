@@ -2,11 +2,13 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.AddPool;
 import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Fault;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,28 @@ class AbandonedPoolWriteTest extends PoolScenario {
         scenario.runForMillis(1_000);
 
         assertThat(replies).map(reply -> reply.getText().split(" ", 2)[0]).containsExactly("ERR", "1", "2");
+    }
+
+    /** The router is cut off, so that it never learns of the pool. */
+    @ParameterizedTest
+    @CsvSource({"0, 20000, CLUSTERDOWN", "1500, 1600, TIMEOUT"})
+    void pipelineOfWritesToANewPoolWaitsOnlyOnce(long orderedTimeoutMillis, long waitMillis, String errorCode) {
+        createCluster(2, new PoolSpecification("eu", 2, EVEN_REGION));
+        scenario.router.killProcess();
+        scenario.router.setOrderedTimeout(orderedTimeoutMillis);
+        scenario.router.startProcess();
+        scenario.runUntil(scenario.router.getRouter()::isReady);
+        Fault partition = scenario.network.isolateHosts(List.of(scenario.router));
+        completeCommand(new AddPool(new PoolSpecification("asia", 1, "")));
+
+        List<Reply> replies = scenario.startPipeline(
+                Collections.nCopies(20, "SET {@asia:1}:level 1").toArray(String[]::new));
+        scenario.runForMillis(waitMillis);
+
+        assertThat(replies).hasSize(20).allMatch(reply -> reply.hasErrorPrefix(errorCode));
+        partition.endFault();
+        scenario.runForMillis(5_000);
+        assertThat(scenario.runCommand("INCR", "{@asia:1}:level").getText()).isEqualTo("1");
     }
 
     @Test

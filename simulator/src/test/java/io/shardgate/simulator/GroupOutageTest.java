@@ -14,9 +14,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ordered commands while group 0, which has the key "b", is down. The keys "a" and "d" are in group 1. */
@@ -44,6 +46,24 @@ class GroupOutageTest {
         paused.forEach(host -> host.setPaused(false));
         scenario.checkRecovery();
         assertThat(scenario.runCommand("GET", "{b}:lock").getText()).isEqualTo("1");
+    }
+
+    /** The pipeline is longer than the router's window, and begins before the outage is known. */
+    @ParameterizedTest
+    @CsvSource({"0, 20000, CLUSTERDOWN", "1500, 1600, TIMEOUT"})
+    void longPipelineOfReadsOfSeveralSlotsWaitsOnlyOnce(long orderedTimeoutMillis, long waitMillis, String errorCode) {
+        scenario.router.killProcess();
+        scenario.router.setOrderedTimeout(orderedTimeoutMillis);
+        scenario.router.startProcess();
+        scenario.submitDeposit();
+        members.subList(0, 2).forEach(StorageHost::killProcess);
+
+        List<Reply> replies = scenario.startPipeline(IntStream.range(0, 400)
+                .mapToObj(index -> "MGET {b}:%d {p%d}:name {q%d}:level".formatted(index, index, index))
+                .toArray(String[]::new));
+        scenario.runForMillis(waitMillis);
+
+        assertThat(listFirstWords(replies)).hasSize(400).containsOnly(errorCode);
     }
 
     @Test

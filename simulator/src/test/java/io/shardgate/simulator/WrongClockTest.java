@@ -256,6 +256,7 @@ class WrongClockTest {
         assertIncrements(createRequestId(0));
     }
 
+    /** The coordinators' correct clocks admit the ID. A step of a router's clock alone does not, because it could be wrong. */
     @Test
     void correctingOnlyTheRouterRestoresWrites() {
         List<Host> hosts = new ArrayList<>(members);
@@ -269,7 +270,7 @@ class WrongClockTest {
 
         assertThat(sendIncrement(createRequestId(0)))
                 .as("a current ID after the router's correction")
-                .doesNotStartWith("ERR");
+                .isEqualTo(String.valueOf(++expectedCount));
     }
 
     @Test

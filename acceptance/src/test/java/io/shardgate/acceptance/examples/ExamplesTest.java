@@ -336,6 +336,21 @@ class ExamplesTest {
     }
 
     @Test
+    void delayedAttemptDoesNotChargeForAnItemThatTheSellerHadLacked() throws IOException {
+        Trade trade = createTrade(500, 0);
+
+        try (RequestDelayProxy proxy = new RequestDelayProxy(session -> trade.executeTrade(session, "order"))) {
+            assertThat(trade.executeTrade(client.createSession(), "order")).isFalse();
+            client.createSession()
+                    .executeCommand(Commands.incrementField(trade.seller().getInventoryKey(), ITEM, 1));
+            proxy.deliverRequest();
+        }
+
+        assertPlayer(trade.seller(), 0, 1);
+        assertPlayer(trade.buyer(), 500, 0);
+    }
+
+    @Test
     void guildBankIsNeverOverdrawn() {
         List<Player> members = createPlayers(100);
         GuildBank bank = new GuildBank(members.getFirst().id());

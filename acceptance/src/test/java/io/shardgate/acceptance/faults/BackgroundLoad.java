@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A {@code bench} process that runs until the test verifies its history. */
@@ -27,12 +28,14 @@ public final class BackgroundLoad implements AutoCloseable {
     private final Path historyFile;
     private final Path stopFile;
     private final RunningCommand bench;
+    private final @Nullable FeatureLoad features;
 
     /** The figures of one second of the load. */
     private record Status(int lineCount, long answerCount, long inFlightCount, long moveCount) {}
 
-    private BackgroundLoad(ClusterFixture cluster, boolean hasMoves, String... extraOptions) {
+    private BackgroundLoad(ClusterFixture cluster, boolean hasMoves, @Nullable FeatureLoad features, String... extraOptions) {
         this.cluster = cluster;
+        this.features = features;
         this.hasMoves = hasMoves;
         historyFile = cluster.getDirectory().resolve("load.history");
         stopFile = cluster.getDirectory().resolve("load.stop");
@@ -44,13 +47,13 @@ public final class BackgroundLoad implements AutoCloseable {
                 .toArray());
     }
 
-    /** Keeps one move running, so that each fault hits some step of a move. */
-    static BackgroundLoad startWithMoves(ClusterFixture cluster) {
-        return new BackgroundLoad(cluster, true);
+    /** Keeps one move running, so that each fault hits some step of a move, and adds a {@link FeatureLoad}. */
+    static BackgroundLoad startWithMoves(ClusterFixture cluster) throws IOException {
+        return new BackgroundLoad(cluster, true, new FeatureLoad(cluster));
     }
 
     public static BackgroundLoad startWithoutMoves(ClusterFixture cluster, String... extraOptions) {
-        return new BackgroundLoad(cluster, false, extraOptions);
+        return new BackgroundLoad(cluster, false, null, extraOptions);
     }
 
     /** Waits until a whole later second has ended with answers and no backlog, which needs every group. */
@@ -72,6 +75,10 @@ public final class BackgroundLoad implements AutoCloseable {
         if (hasMoves) {
             await().atMost(WAIT_TIMEOUT).until(this::readStatus, status -> status.moveCount() >= moveCount + 2);
         }
+        if (features != null) {
+            features.waitForTrade();
+            features.startSplit();
+        }
     }
 
     /** Ends the load, checks its history against the live cluster, and returns the report of {@code bench}. */
@@ -85,6 +92,9 @@ public final class BackgroundLoad implements AutoCloseable {
         assertThat(verdict.get("liveReadCount").asLong()).isPositive();
         assertThat(verdict.get("unknownPurchaseCount").asLong()).isZero();
         assertThat(report.at("/moves/completedCount").asLong() > 0).isEqualTo(hasMoves);
+        if (features != null) {
+            features.stopAndVerify();
+        }
         cluster.waitForStatus(status -> status.get("shards")
                 .valueStream()
                 .allMatch(shard -> shard.get("served").asBoolean()));
@@ -94,6 +104,9 @@ public final class BackgroundLoad implements AutoCloseable {
     @Override
     public void close() {
         bench.close();
+        if (features != null) {
+            features.close();
+        }
     }
 
     private Status readStatus() {

@@ -23,6 +23,8 @@ final class CommandDecoder {
     private static final long MAP_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     private static final String NO_MAP_REASON = "the router has not received the shard map yet";
     private static final CallResult NO_MAP = CallResult.createError(CallResult.Status.CLUSTERDOWN, NO_MAP_REASON);
+    private static final CallResult NO_GROUP =
+            CallResult.createError(CallResult.Status.CLUSTERDOWN, "no group answers, so the list of pools is unknown");
     private static final CallResult DEFERRAL_TIMEOUT = CallResult.createError(
             CallResult.Status.TIMEOUT,
             "not executed, because the router lacks the shard map or cannot confirm the list of pools");
@@ -107,6 +109,9 @@ final class CommandDecoder {
         } catch (UnknownPoolException error) {
             if (arePoolsConfirmed) {
                 refuseCommand(arguments, PoolRefresher.Outcome.CONFIRMED.formatError(error));
+                return true;
+            } else if (router.getPoolRefresher().isEveryGroupDown()) {
+                skipCommand(arguments, NO_GROUP);
                 return true;
             }
         } catch (CommandException error) {
