@@ -3,9 +3,9 @@ package io.shardgate.router;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.PoolCatalog;
-import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.admission.AdmissionLimits;

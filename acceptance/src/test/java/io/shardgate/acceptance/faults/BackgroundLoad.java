@@ -33,7 +33,8 @@ public final class BackgroundLoad implements AutoCloseable {
     /** The figures of one second of the load. */
     private record Status(int lineCount, long answerCount, long inFlightCount, long moveCount) {}
 
-    private BackgroundLoad(ClusterFixture cluster, boolean hasMoves, @Nullable FeatureLoad features, String... extraOptions) {
+    private BackgroundLoad(
+            ClusterFixture cluster, boolean hasMoves, @Nullable FeatureLoad features, String... extraOptions) {
         this.cluster = cluster;
         this.features = features;
         this.hasMoves = hasMoves;

@@ -82,12 +82,15 @@ final class FeatureLoad implements AutoCloseable {
             assertWallet(client.createSession(), walletIndex);
         }
         await().atMost(WAIT_TIMEOUT)
-                .until(() -> cluster.runCommand("split", "--shard", MAX_SPLIT_COUNT).exitCode() == 0);
+                .until(() ->
+                        cluster.runCommand("split", "--shard", MAX_SPLIT_COUNT).exitCode() == 0);
         await().atMost(WAIT_TIMEOUT)
                 .ignoreExceptionsInstanceOf(JedisException.class)
                 .untilAsserted(() -> assertThat(listLeaseKeys()).isEmpty());
         Instant endTime = Instant.now();
-        await().atMost(WAIT_TIMEOUT).ignoreExceptions().until(() -> fetchLatestRestoreTime().isAfter(endTime));
+        await().atMost(WAIT_TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> fetchLatestRestoreTime().isAfter(endTime));
         cluster.runCommand("backup", "verify", "--from", archiveUrl).assertSuccess();
     }
 
@@ -112,7 +115,8 @@ final class FeatureLoad implements AutoCloseable {
                     new Transaction()
                             .addCommand(Commands.incrementField(formatKey(sellerIndex, "wallet"), "gold", price))
                             .addCommand(Commands.incrementField(formatKey(buyerIndex, "wallet"), "gold", -price))
-                            .addCommand(Commands.setValue(formatKey(buyerIndex, "lease:" + tradeId), "1", LEASE_LIFETIME))
+                            .addCommand(
+                                    Commands.setValue(formatKey(buyerIndex, "lease:" + tradeId), "1", LEASE_LIFETIME))
                             .buildCommand()
                             .withRequestId(tradeId));
             expectedGold[sellerIndex] += price;
@@ -143,8 +147,11 @@ final class FeatureLoad implements AutoCloseable {
         try (Jedis jedis = cluster.connectJedis(0)) {
             List<String> keys = new ArrayList<>();
             for (int walletIndex = 0; walletIndex < WALLET_COUNT; walletIndex++) {
-                ScanParams parameters = new ScanParams().match(formatKey(walletIndex, "lease:*")).count(10_000);
-                keys.addAll(jedis.scan(ScanParams.SCAN_POINTER_START, parameters).getResult());
+                ScanParams parameters = new ScanParams()
+                        .match(formatKey(walletIndex, "lease:*"))
+                        .count(10_000);
+                keys.addAll(
+                        jedis.scan(ScanParams.SCAN_POINTER_START, parameters).getResult());
             }
             return keys;
         }

@@ -33,7 +33,8 @@ class LastCopyQuarantineTest {
             List<String> targetIds = cluster.listMemberIdsByRole(targetId);
             String holderId = sourceIds.get(1);
             cluster.terminateNode(holderId);
-            Path stateFile = DataDirectory.findDirectory(cluster, holderId).path().resolve("live/state/group");
+            Path stateFile =
+                    DataDirectory.findDirectory(cluster, holderId).path().resolve("live/state/group");
             DataDirectory.flipBits(stateFile, Files.size(stateFile) / 2, 1);
             cluster.startNode(holderId);
             cluster.waitForStatus(status -> findVerdict(status, holderId).contains("may be deleted"));
@@ -44,18 +45,29 @@ class LastCopyQuarantineTest {
 
             targetIds.forEach(cluster::killNode);
             for (String nodeId : targetIds) {
-                runProgram("rm", "-r", DataDirectory.findDirectory(cluster, nodeId).path().resolve("live"))
+                runProgram(
+                                "rm",
+                                "-r",
+                                DataDirectory.findDirectory(cluster, nodeId)
+                                        .path()
+                                        .resolve("live"))
                         .assertSuccess();
                 cluster.startNode(nodeId);
             }
             await().atMost(WAIT_TIMEOUT)
                     .untilAsserted(() -> cluster.runCommand(
-                                    "group", "recover", "--group", targetId, "--accept-data-loss", "--abandon-shard=0,1")
+                                    "group",
+                                    "recover",
+                                    "--group",
+                                    targetId,
+                                    "--accept-data-loss",
+                                    "--abandon-shard=0,1")
                             .assertSuccess());
             cluster.waitUntilHealthy();
 
             assertThat(findVerdict(cluster.getStatus(), holderId)).isNotEmpty().doesNotContain("may be deleted");
-            cluster.waitForStatus(status -> findVerdict(status, holderId).contains("can hold writes that no other copy has"));
+            cluster.waitForStatus(
+                    status -> findVerdict(status, holderId).contains("can hold writes that no other copy has"));
         }
     }
 
@@ -69,7 +81,11 @@ class LastCopyQuarantineTest {
     }
 
     private static boolean hasStore(ClusterFixture cluster, String nodeId, int shardId) {
-        String[] names = DataDirectory.findDirectory(cluster, nodeId).path().resolve("live/stores").toFile().list();
+        String[] names = DataDirectory.findDirectory(cluster, nodeId)
+                .path()
+                .resolve("live/stores")
+                .toFile()
+                .list();
         return names != null && Stream.of(names).anyMatch(name -> name.startsWith("shard-" + shardId + "-"));
     }
 }
