@@ -4,7 +4,6 @@ Independent model testers and fixers noted these from reading the code. None has
 
 | Area | Lead |
 |---|---|
-| Tokens | The `CALL` clients of `tools/promise_check` lack `TRANSACTIONS`, so they make no token reads, and would miss a bug in those. |
 | Backup | `laterTrades` of a trade with three sides names only the home's key for a participant (seen once). |
 | Backup | After forced recoveries, a replay of the feed differed in 303 of 700 keys beside reported gaps (seen once, with 0.3.0). |
 | Disks | Coordinators that move to other hosts with their addresses, and then return to their former hosts, find intact continuity records there. |

@@ -21,6 +21,8 @@ from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node, wait_until
 from .history import Attempt
 
 MOVE_TIMEOUT_SECONDS = 180
+# These give the whole load children to read.
+INITIAL_SPLIT_COUNT = 4
 ENDED_PHASES = ("completed", "aborted")
 PROCESS_FAULTS = ["kill", "terminate", "pause", "isolate", "cut one way", "cut random links"]
 # "old disk" is drawn twice as often as each other fault.
@@ -74,7 +76,7 @@ class FaultDriver:
             thread.start()
 
     def start_splits(self, seed: int, split_count: int) -> None:
-        """Spreads about `split_count` splits over the run."""
+        """Spreads about `split_count` splits over the run, after INITIAL_SPLIT_COUNT at its start."""
         self.has_splits = True
         action = partial(self.split_random_shard, (self.end_time - self.start_time) / split_count)
         thread = threading.Thread(target=self.run_loop, args=(action, 0, random.Random(f"{seed}/splits")), daemon=True)
@@ -82,7 +84,8 @@ class FaultDriver:
         thread.start()
 
     def split_random_shard(self, mean_interval_seconds: float, generator: random.Random) -> None:
-        time.sleep(generator.uniform(0, 2 * mean_interval_seconds))
+        if self.event_counts["split completed"] >= INITIAL_SPLIT_COUNT:
+            time.sleep(generator.uniform(0, 2 * mean_interval_seconds))
         if shards := (self.cluster.get_status() or {}).get("shards"):
             shard_option = f"--shard={generator.choice(shards)['id']}"
             result = self.cluster.run_command("split", shard_option, "--timeout=20s")
