@@ -35,7 +35,8 @@ class LastCopyQuarantineTest {
             cluster.terminateNode(holderId);
             Path stateFile =
                     DataDirectory.findDirectory(cluster, holderId).path().resolve("live/state/group");
-            DataDirectory.flipBits(stateFile, Files.size(stateFile) / 2, 1);
+            // The file has two copies of the state.
+            Files.write(stateFile, new byte[Math.toIntExact(Files.size(stateFile))]);
             cluster.startNode(holderId);
             cluster.waitForStatus(status -> findVerdict(status, holderId).contains("may be deleted"));
             cluster.waitUntilHealthy();
