@@ -130,6 +130,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A read-only transaction never took locks again after one refusal](read-transaction-never-locks-again.md)
 - [A token read waited for a later lock of a trade through its router](token-read-waits-for-undecided-trade.md)
 - [The list of half-done trades hid its gaps, and damaged binary keys](trade-check-report-misleads.md)
+- [The guide's version loop accepted a write from deleted data](version-loop-misses-deletion.md)
 - [The list of half-done trades includes lost parts that only read](trade-check-lists-read-only-part.md)
 - [The list of half-done trades omits a side that was lost with the home](trade-check-omits-third-side.md)
 - [A trade hid a lost write from its session](trade-hides-lost-write.md)
@@ -194,6 +195,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 ## Old disks and coordinators
 
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
+- [An old and an empty disk beside old metadata lost a write](old-and-empty-disk-beside-old-metadata.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
 - [A copy of the coordinators in another DNS scope overwrote its original](copy-with-equal-addresses.md)
 - [A deposed coordinator took a node from the elected one](deposed-coordinator-keeps-a-node.md)
@@ -219,6 +221,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Old metadata and one old disk got a stale member appointed](router-detects-old-metadata.md)
 - [The shards of a group that was lost with the coordinators stayed unavailable](shards-of-a-forgotten-group.md)
 - [A slow coordinator began a metadata epoch](slow-coordinator-begins-an-epoch.md)
+- [One zone's crash began a metadata epoch with an external ZooKeeper](zone-crash-begins-an-epoch.md)
+- [An empty coordinator began a metadata epoch after a power loss](empty-coordinator-begins-an-epoch.md)
 - [Coordinators with syncs of 400 ms lost their quorum](slow-coordinator-syncs.md)
 - [Old metadata and a superseded spare revived a deposed primary](superseded-spare-revives-a-primary.md)
 - [A survey took an earlier reply for its own](survey-counts-an-earlier-reply.md)
@@ -324,6 +328,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [An import's abandoned batch overwrote newer values](late-import-batch.md)
 - [A directory from after the backup undid writes of the restored cluster](later-directories-after-restore.md)
 - [Empty coordinators gave shards to a group from after a restored backup](later-group-after-rebuild.md)
+- [A player's later trades omitted a third side, and did not mark lost ones](later-trades-omitted-a-third-side.md)
 - [Leftover directories formed the original cluster during a restore](leftover-directories-before-restore.md)
 - [A bucket's lifecycle rule deleted objects of the newest points](lifecycle-rule-deleted-needed-objects.md)
 - [A bucket with an Object Lock retention refused the backup](locked-bucket-refuses-backup.md)
