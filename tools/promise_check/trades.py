@@ -42,12 +42,18 @@ class Trade:
 
 
 class TradeWorkload:
-    def __init__(self, client: RecordingClient, traders: list[str]) -> None:
+    def __init__(self, client: RecordingClient, traders: list[str], has_legacy_sessions: bool) -> None:
         self.client = client
+        self.has_legacy_sessions = has_legacy_sessions
         self.generator = client.generator
         self.traders = traders
         self.identifiers = itertools.count()
         self.unknown_trades: list[Trade] = []
+
+    def create_session(self) -> Session:
+        session = self.client.create_session(f"trader{next(self.identifiers)}")
+        session.is_legacy &= self.has_legacy_sessions
+        return session
 
     async def send_trade(self, trade: Trade, session: Session | None) -> bool:
         """Uses CALL if there is no session. Returns whether the attempt got the trade's result."""
@@ -90,10 +96,10 @@ class TradeWorkload:
             self.unknown_trades.append(trade)
 
     async def run_worker(self, duration_seconds: float) -> None:
-        own_session = self.client.create_session(f"trader{next(self.identifiers)}")
+        own_session = self.create_session()
         while self.client.get_time() < duration_seconds:
             if self.generator.random() < 0.01:
-                own_session = self.client.create_session(f"trader{next(self.identifiers)}")
+                own_session = self.create_session()
             session = own_session if self.generator.random() < 0.7 else None
             traders = self.generator.sample(self.traders, self.generator.choice([2, 2, 2, 3, 5]))
             if self.generator.random() < 0.5:

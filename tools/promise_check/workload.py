@@ -66,6 +66,8 @@ class LoadSettings:
     has_ordered_wait: bool = True
     # False if the run starts below format level 4.
     has_trades: bool = True
+    # False beside routers of release 0.3.0, which break P7 for a session without TRANSACTIONS.
+    has_legacy_trade_sessions: bool = True
     # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
     has_hash_tag_order: Callable[[], bool] = lambda: True
 
@@ -85,7 +87,11 @@ class Workload:
         self.inventory_workers = [
             InventoryWorker(client, f"{prefix}-inventory-{index}") for index in range(INVENTORY_WORKER_COUNT)
         ]
-        self.trade_workloads = [TradeWorkload(client, self.players[-TRADER_COUNT:])] if settings.has_trades else []
+        self.trade_workloads = (
+            [TradeWorkload(client, self.players[-TRADER_COUNT:], settings.has_legacy_trade_sessions)]
+            if settings.has_trades
+            else []
+        )
         self.erasure_workloads = [ErasureWorkload(client, prefix)] if settings.has_trades else []
         self.lease_workloads = (
             [LeaseWorkload(client, prefix)] if settings.has_trades and not settings.has_wrong_clocks else []
