@@ -86,12 +86,15 @@ class FaultDriver:
     def split_random_shard(self, mean_interval_seconds: float, generator: random.Random) -> None:
         if self.event_counts["split completed"] >= INITIAL_SPLIT_COUNT:
             time.sleep(generator.uniform(0, 2 * mean_interval_seconds))
-        if shards := (self.cluster.get_status() or {}).get("shards"):
+        status = self.cluster.get_status() or {"shards": [], "moves": []}
+        moving_ids = {move["shard"] for move in status["moves"] if move["phase"] not in ENDED_PHASES}
+        # The split of a moving shard is refused.
+        if shards := [shard for shard in status["shards"] if shard["id"] not in moving_ids]:
             shard_option = f"--shard={generator.choice(shards)['id']}"
             result = self.cluster.run_command("split", shard_option, "--timeout=20s")
             event = "split completed" if result.returncode == 0 else "split refused"
             self.log_event(event, f"{shard_option} {result.stderr.strip()}")
-            self.shard_ids = [shard["id"] for shard in (self.cluster.get_status() or {}).get("shards", shards)]
+            self.shard_ids = [shard["id"] for shard in (self.cluster.get_status() or status)["shards"]]
 
     def list_missing_events(self) -> list[str]:
         """Returns what the run had to achieve, but has not."""

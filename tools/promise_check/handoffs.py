@@ -33,7 +33,10 @@ class HandoffDriver(FaultDriver):
         ]
 
     def move_to_next_group(self, root_id: int, group_ids: Iterator[int], _: random.Random) -> None:
-        """After a split, moves one of the descendants."""
+        """After a split, moves one of the descendants. Shard 0 is not moved before the first split."""
+        if root_id == 0 and self.has_splits and not self.event_counts["split completed"]:
+            time.sleep(0.5)
+            return
         shard = min((shard_id for shard_id in self.shard_ids if list_path(shard_id)[0] == root_id), default=root_id)
         self.move_shard(f"--shard={shard}", f"--to-group={next(group_ids)}", "--max-freeze=5s")
 

@@ -33,10 +33,9 @@ class LastCopyQuarantineTest {
             List<String> targetIds = cluster.listMemberIdsByRole(targetId);
             String holderId = sourceIds.get(1);
             cluster.terminateNode(holderId);
-            Path stateFile =
-                    DataDirectory.findDirectory(cluster, holderId).path().resolve("live/state/group");
-            // The file has two copies of the state.
-            Files.write(stateFile, new byte[Math.toIntExact(Files.size(stateFile))]);
+            for (Path file : DataDirectory.findDirectory(cluster, holderId).listFiles("live/state/group{,.copy}")) {
+                DataDirectory.flipBits(file, Files.size(file) / 2, 1);
+            }
             cluster.startNode(holderId);
             cluster.waitForStatus(status -> findVerdict(status, holderId).contains("may be deleted"));
             cluster.waitUntilHealthy();
