@@ -164,6 +164,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Checking the promises from a client's history](history-verifier.md)
 - [Crash tests of the real disk code](disk-crash-tests.md)
 - [Independent check of the promises](independent-check.md)
+- [The real-process checks and the features of 0.3.0](checks-of-the-newer-features.md)
 - [Injected link faults](link-faults.md)
 - [The layers of bench, and the content of the archive](bench-layers-and-archive.md)
 - [The simulator seeds that failed at release 0.2.0](failed-seeds-of-0.2.0.md)
