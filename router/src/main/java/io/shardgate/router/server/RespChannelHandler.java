@@ -101,7 +101,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         this.registry = registry;
         this.channel = channel;
         environment = loop.environment();
-        output = new ReplyBuffer(channel);
+        output = new ReplyBuffer(channel, server.getChannelBufferLimit());
         account = new CreditAccount(server.getPool(), this);
         connection = connectionFactory.apply(loop.router(), this);
         input = new RequestReader(environment, account, connection, output, server.getSpillFiles(), this::deferService);
@@ -253,6 +253,10 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         } else if (output.getSpillableBytes() > 0) {
             spillOutput();
         } else {
+            // Failing the commands gains little unless they hold more than the output that cannot be spilled.
+            if (account.getCommandBytes() > Math.max(output.getUsedBytes(), CreditAccount.ALLOWANCE_BYTES)) {
+                connection.evictWaitingCommands();
+            }
             input.evictIncompleteInput();
             endEviction();
         }
