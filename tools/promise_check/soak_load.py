@@ -6,7 +6,7 @@ import random
 import threading
 import time
 
-from .client import build_transaction
+from .client import build_transaction, create_uuid7
 from .content import format_key
 from .history import RETRYABLE_STATUSES
 from .resp import Command, ErrorReply, Router
@@ -48,7 +48,8 @@ async def run_soak_load(router_addresses: list[str], seed: int, stop_event: thre
                 ["HINCRBY", format_key(buyer, "wallet"), "gold", -price],
                 ["SET", format_key(buyer, f"lease-{next(trade_ids)}"), "x" * 1000, "PX", LEASE_MILLIS],
             ]
-            is_acknowledged = await execute_command(build_transaction(steps)) is not None
+            prefix = ["SESSION", "NEW", "REQID", create_uuid7(time.time(), generator)]
+            is_acknowledged = await execute_command([*prefix, *build_transaction(steps)]) is not None
             trade_count += is_acknowledged
             if generator.random() < 0.02:
                 await check_gold()
@@ -65,4 +66,6 @@ async def run_soak_load(router_addresses: list[str], seed: int, stop_event: thre
             failures.add(f"a wallet is unreadable or an expired key remains after {FINAL_TIMEOUT_SECONDS} s")
             break
         await asyncio.sleep(1)
-    return trade_count, sorted(failures) if trade_count else ["no trade was acknowledged"]
+    if not trade_count:
+        failures.add("no trade was acknowledged")
+    return trade_count, sorted(failures)
