@@ -17,9 +17,11 @@ class Format2DataTest extends ReleasedDataTestBase {
         checkContentAcrossKill(fixtureName);
     }
 
-    /** The appointments of format 2 let a blank member vote. */
+    /** The first election begins a metadata epoch, in which an empty disk confirms nothing. No forced recovery is needed. */
     @Override
     void resumeGroupWithBlankMember(ClusterFixture cluster) {
+        cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member"));
+        cluster.runCommand("group", "resume", "--group", 0).assertSuccess();
         cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean());
     }
 }
