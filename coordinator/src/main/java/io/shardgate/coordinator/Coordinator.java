@@ -112,6 +112,11 @@ public final class Coordinator implements StateMachine {
         return Optional.ofNullable(elected).map(ElectedCoordinator::getStatus);
     }
 
+    /** Returns whether an appointment would take the log of the sender of {@code heartbeat} as complete. Call it on the state machine's thread. */
+    public boolean hasCompleteLog(Heartbeat heartbeat) {
+        return elected != null && elected.hasCompleteLog(heartbeat);
+    }
+
     /**
      * Link faults do not affect the store's own connections, so this has the effect that a partition would have. Without a
      * connected quorum, the coordinator stays elected, so that the fault can be cleared.

@@ -270,6 +270,11 @@ final class ElectedCoordinator {
         return backups;
     }
 
+    boolean hasCompleteLog(Heartbeat heartbeat) {
+        Group group = state.findGroupOf(heartbeat.nodeId());
+        return group != null && group.completeLogs.isComplete(heartbeat);
+    }
+
     ClusterStatus getStatus() {
         return statusBuilder.buildStatus();
     }

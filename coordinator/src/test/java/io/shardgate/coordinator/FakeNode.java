@@ -158,7 +158,7 @@ final class FakeNode extends RecordingPeer {
                 0,
                 null,
                 shardBaseIndex,
-                FormatLevels.MAX_SUPPORTED));
+                FormatLevels.MAX_SUPPORTED, 0));
     }
 
     @Override

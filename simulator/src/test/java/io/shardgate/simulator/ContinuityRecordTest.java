@@ -136,6 +136,43 @@ class ContinuityRecordTest {
     }
 
     @Test
+    void currentDiskResumesAfterSeveralStartsOnAnOldOne() {
+        DiskImage oldImage = follower.getImage().createCopy();
+        commitWriteAndKill(follower);
+        DiskImage currentImage = follower.getImage();
+        for (int startCount = 0; startCount < 2; startCount++) {
+            follower.replaceImage(oldImage);
+            follower.startProcess();
+            assertGroupIsStopped();
+        }
+
+        follower.replaceImage(currentImage);
+        follower.startProcess();
+
+        assertWriteIsKept();
+    }
+
+    /** No coordinator hears that the old disk has caught up, so the stored proof still has the former continuity ID. */
+    @Test
+    void formerDiskIsNotCompleteAfterAnOldOneHasAcknowledgedWrites() {
+        DiskImage oldImage = follower.getImage().createCopy();
+        scenario.submitDeposit();
+        scenario.runForMillis(100);
+        DiskImage formerImage = follower.getImage();
+        scenario.network.dropMessages(hasSender(follower)
+                .and(envelope -> envelope.message() instanceof Heartbeat status && status.isLogVerified()));
+        follower.replaceImage(oldImage);
+        follower.startProcess();
+        scenario.runUntil(follower::isVerified);
+        commitWriteAndKill(follower);
+
+        follower.replaceImage(formerImage);
+        follower.startProcess();
+
+        assertGroupIsStopped();
+    }
+
+    @Test
     void oldDisksAtOtherPathsStopTheGroup() {
         staleFollower.killProcess();
         scenario.runForMillis(3_000);

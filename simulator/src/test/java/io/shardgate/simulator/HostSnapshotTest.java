@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.cluster.Reply;
@@ -55,10 +57,11 @@ class HostSnapshotTest {
         assertLastWriteIsNotLost();
     }
 
-    @Test
-    @ExpectedFailure("a fresh read after the last write was acknowledged")
-    void snapshotThatIncludesTheContinuityVolumeLosesNoWrite() {
-        scenario.cluster.setRecordLifetime(RecordLifetime.PERMANENT);
+    /** A restored host boots, which erases records on tmpfs. The operator must delete those on a restored volume. */
+    @ParameterizedTest
+    @EnumSource(names = {"BOOT", "PERMANENT"})
+    void restoredHostWithoutItsRecordsWaitsForThePrimary(RecordLifetime lifetime) {
+        scenario.cluster.setRecordLifetime(lifetime);
         otherFollower.killProcess();
         scenario.runForMillis(5_000);
         DiskImage oldImage = follower.getImage().createCopy();
@@ -71,9 +74,45 @@ class HostSnapshotTest {
         faults.forEach(Fault::endFault);
         follower.replaceImage(oldImage);
         oldRecords.restoreRecords();
+        if (lifetime == RecordLifetime.PERMANENT) {
+            follower.eraseContinuityRecords();
+        }
+        follower.cutPower();
         List.of(scenario.router, follower, otherFollower).forEach(Host::startProcess);
 
-        assertLastWriteIsNotLost();
+        assertGroupWaitsFor(primary);
+    }
+
+    /** The two hosts that boot have the state of a power loss at the time of the snapshot. */
+    @Test
+    void restoredHostBesideOneThatMissedATermWaitsForTheExcludedMember() {
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        DiskImage oldImage = follower.getImage().createCopy();
+        primary.cutPower();
+        otherFollower.startProcess();
+        scenario.awaitFailover(primary);
+        writeValue("last");
+
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        follower.replaceImage(oldImage);
+        scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(otherFollower))
+                .forEach(Host::startProcess);
+
+        assertGroupWaitsFor(otherFollower);
+    }
+
+    private void assertGroupWaitsFor(StorageHost missingMember) {
+        scenario.runForMillis(30_000);
+        assertThat(scenario.runCommand("GET", "sword").toString()).contains("CLUSTERDOWN");
+
+        missingMember.startProcess();
+
+        scenario.runForMillis(30_000);
+        assertThat(scenario.runCommand("GET", "sword")).hasToString("last");
     }
 
     private void writeValue(String value) {

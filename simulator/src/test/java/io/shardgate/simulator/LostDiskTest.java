@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.testing.ExpectedFailure;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
@@ -382,12 +383,24 @@ class LostDiskTest extends RecoveryFixture {
     /** A member with a damaged log quarantines every file, which leaves an empty disk. */
     @Test
     void groupResumesAfterAPowerLossThatRevealsADamagedFile() {
-        scenario.cluster.setRecordLifetime(RecordLifetime.PERMANENT);
+        assertGroupResumesAfterPowerLossAndDamage(RecordLifetime.PERMANENT);
+    }
+
+    @Test
+    @ExpectedFailure("the primary after the power loss")
+    void groupWithoutPermanentRecordsResumesAfterAPowerLossThatRevealsADamagedFile() {
+        assertGroupResumesAfterPowerLossAndDamage(RecordLifetime.BOOT);
+    }
+
+    private void assertGroupResumesAfterPowerLossAndDamage(RecordLifetime lifetime) {
+        scenario.cluster.setRecordLifetime(lifetime);
         scenario.submitDeposit();
         members.forEach(Host::cutPower);
         asyncFollower.replaceImage(new DiskImage());
         members.forEach(Host::startProcess);
 
+        scenario.runForMillis(30_000);
+        assertThat(scenario.cluster.findPrimary(0)).as("the primary after the power loss").isNotNull();
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 

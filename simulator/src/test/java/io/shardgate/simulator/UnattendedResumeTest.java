@@ -1,5 +1,9 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminCommand.ResumeGroups;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.cluster.CoordinatorHost;
@@ -12,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two members with current disks run beside a quorum of coordinators, so their group must serve without an operator. */
+/** Two members with current disks run beside a quorum of coordinators, so their group must serve without an operator wherever that is safe. */
 class UnattendedResumeTest {
     private static final String SERVING_DESCRIPTION = "the group serves without an operator";
 
@@ -43,7 +47,6 @@ class UnattendedResumeTest {
     }
 
     @Test
-    @ExpectedFailure(SERVING_DESCRIPTION)
     void memberReturnsOnItsCurrentDiskAfterAStartOnAnOldOne() {
         List.of(primary, follower).forEach(Host::killProcess);
         DiskImage currentImage = follower.getImage();
@@ -58,21 +61,24 @@ class UnattendedResumeTest {
         assertGroupServes();
     }
 
-    @Test
-    @ExpectedFailure(SERVING_DESCRIPTION)
-    void primaryIsLostWhileTwoCoordinatorsReboot() {
+    @ParameterizedTest
+    @EnumSource(names = {"BOOT", "PERMANENT"})
+    void primaryIsLostWhileTwoCoordinatorsReboot(RecordLifetime lifetime) {
+        scenario.cluster.setRecordLifetime(lifetime);
         List<CoordinatorHost> rebooted = scenario.cluster.getCoordinators().subList(0, 2);
         rebooted.forEach(Host::cutPower);
         primary.cutPower();
 
         startBeforeElection(rebooted);
 
+        resumeIfRecordsAreLost(lifetime);
         assertGroupServes();
     }
 
-    @Test
-    @ExpectedFailure(SERVING_DESCRIPTION)
-    void powerLossBesideAnExcludedMember() {
+    @ParameterizedTest
+    @EnumSource(names = {"BOOT", "PERMANENT"})
+    void powerLossBesideAnExcludedMember(RecordLifetime lifetime) {
+        scenario.cluster.setRecordLifetime(lifetime);
         otherFollower.killProcess();
         scenario.runForMillis(5_000);
         assertThat(primary.getStatus().excludedPosition()).isNotNegative();
@@ -83,6 +89,7 @@ class UnattendedResumeTest {
 
         startBeforeElection(rebooted);
 
+        resumeIfRecordsAreLost(lifetime);
         assertGroupServes();
     }
 
@@ -93,6 +100,16 @@ class UnattendedResumeTest {
         hosts.forEach(Host::startProcess);
         scenario.runForMillis(1_000);
         scenario.cluster.getMetadata().setAvailable(true);
+    }
+
+    /** Without permanent records, the same reports can follow a lost write, so the group must wait for the operator. */
+    private void resumeIfRecordsAreLost(RecordLifetime lifetime) {
+        if (lifetime != RecordLifetime.PERMANENT) {
+            scenario.runForMillis(30_000);
+            assertThat(scenario.cluster.findPrimary(0)).isNull();
+            assertThat(scenario.fetchGroup(0).problem()).contains("group resume --group 0");
+            scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
+        }
     }
 
     private void assertGroupServes() {

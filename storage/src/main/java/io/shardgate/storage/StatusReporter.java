@@ -136,7 +136,8 @@ final class StatusReporter {
                 member.getContinuity().getContinuityId(),
                 member.getContinuity().findMissingLogEnd(),
                 shardBaseIndex,
-                context.environment().getCommonFormatLevel());
+                context.environment().getCommonFormatLevel(),
+ member.getContinuity().getRetainedContinuityId());
     }
 
     void reportReadLoad() {

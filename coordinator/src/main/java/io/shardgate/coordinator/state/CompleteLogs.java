@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.coordinator.metadata.GroupRecord.CompleteLog;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.Member;
@@ -14,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CompleteLogs {
     private final Group group;
+    private final MetadataWriter writer;
     private final long metadataEpoch;
 
-    CompleteLogs(Group group, long metadataEpoch) {
+    CompleteLogs(Group group, MetadataWriter writer, long metadataEpoch) {
         this.group = group;
+        this.writer = writer;
         this.metadataEpoch = metadataEpoch;
     }
 
@@ -32,7 +36,7 @@ public final class CompleteLogs {
         } else if (proof != null && listed.diskId() == previous.diskId()) {
             // A blank process counts for no commit, so the listed disk stays complete without it.
             boolean isBlank = heartbeat.diskId() != listed.diskId();
-            if (isBlank || (proof.continuityId() != 0 && heartbeat.continuityId() == proof.continuityId())) {
+            if (isBlank || (proof.continuityId() != 0 && holdsRecord(heartbeat, proof))) {
                 recordProof(listed, proof.continuityId());
             }
         }
@@ -53,9 +57,12 @@ public final class CompleteLogs {
         }
     }
 
-    boolean isComplete(Heartbeat heartbeat) {
-        return isListed(heartbeat)
-                && (isLogVerified(heartbeat) || findProof(group.getMembership().getMember(heartbeat.nodeId())) != null);
+    public boolean isComplete(Heartbeat heartbeat) {
+        if (!isListed(heartbeat)) {
+            return false;
+        }
+        CompleteLog proof = findProof(group.getMembership().getMember(heartbeat.nodeId()));
+        return isLogVerified(heartbeat) || (proof != null && proof.continuityId() == heartbeat.continuityId());
     }
 
     public int countActiveMembers() {
@@ -65,6 +72,13 @@ public final class CompleteLogs {
 
     static boolean isLogVerified(Heartbeat heartbeat) {
         return heartbeat.isVerified() || heartbeat.isLogVerified();
+    }
+
+    /** A process on an old disk replaces the record that it retains before it acknowledges an entry, so no later one can use the proof wrongly. */
+    private boolean holdsRecord(Heartbeat heartbeat, CompleteLog proof) {
+        return heartbeat.continuityId() == proof.continuityId()
+                || (heartbeat.retainedContinuityId() == proof.continuityId()
+                        && writer.getFormatLevel() >= FormatLevels.RETAINED_CONTINUITY);
     }
 
     private boolean isListed(Heartbeat heartbeat) {

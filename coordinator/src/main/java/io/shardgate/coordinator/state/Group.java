@@ -56,7 +56,7 @@ public final class Group {
         this.nodes = nodes;
         this.hosts = new NodeHosts(nodes);
         this.writer = writer;
-        this.completeLogs = new CompleteLogs(this, metadataEpoch);
+        this.completeLogs = new CompleteLogs(this, writer, metadataEpoch);
         this.confirmation = new GroupConfirmation(this, metadataEpoch);
     }
 

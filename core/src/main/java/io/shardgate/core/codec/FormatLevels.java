@@ -31,6 +31,9 @@ public final class FormatLevels {
     /** The first level at which a restarted coordinator relies on its continuity record. An earlier release would not update it. */
     public static final int COORDINATOR_CONTINUITY = 4;
 
+    /** The first level at which the proof of a complete log outlasts a start on an old disk. An earlier release would apply it to that disk. */
+    public static final int RETAINED_CONTINUITY = 5;
+
     /** The first level at which every term that may replace entries skips their sequences. */
     public static final int UNIQUE_SEQUENCES = 4;
     /** The first level with key locks, intents and decisions. */

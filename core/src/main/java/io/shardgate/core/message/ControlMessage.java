@@ -56,6 +56,8 @@ public sealed interface ControlMessage extends Message {
      *     start; absent once the log is verified
      * @param shardBaseIndex if positive, {@code shards} omits the former shards, ended moves and lost ranges that no later entry has changed
      * @param commonFormatLevel the newest level that the process and all its connected clients support; 0 from an earlier release
+     * @param retainedContinuityId the ID in the record that the process has locked and cannot continue, until its first log write replaces
+     *     that record; otherwise 0
      */
     @Tag(70)
     record Heartbeat(
@@ -100,7 +102,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(66) long continuityId,
             @Tag(67) @Nullable LogPosition missingLogEnd,
             @Tag(140) long shardBaseIndex,
-            @Tag(141) int commonFormatLevel)
+            @Tag(141) int commonFormatLevel,
+            @Tag(700) long retainedContinuityId)
             implements ControlMessage {}
 
     /**

@@ -16,6 +16,7 @@ public record Checkers(ReplicationChecker replication, ShardChecker shards, Move
         network.addObserver(checkers.moves);
         network.addObserver(new SpaceChecker(cluster.getContext().scheduler()));
         network.addObserver(new ExclusionChecker(cluster.getContext().scheduler()));
+        network.addObserver(new CompleteLogChecker());
         cluster.addDiskObserver(checkers.shards);
         PoolChecker pools = new PoolChecker();
         network.addObserver(pools);

@@ -41,6 +41,9 @@ public final class ContinuityRecorder {
     private long continuityId;
     private long term;
 
+    /** The ID of a record that this disk does not reach. That record stays unchanged for the current disk, until this log changes. */
+    private long retainedContinuityId;
+
     /** The end of the log once the submitted tasks of the log lane have run. */
     private LogPosition logEnd = LOG_START;
 
@@ -77,6 +80,8 @@ public final class ContinuityRecorder {
                 && log.getTerms().getTerm(recordedEnd.index()) == recordedEnd.term();
         if (hasRecordedEntry && term >= recorded.term() && recorded.continuityId() != 0) {
             continuityId = recorded.continuityId();
+        } else {
+            retainedContinuityId = recorded.continuityId();
         }
     }
 
@@ -95,6 +100,10 @@ public final class ContinuityRecorder {
         return continuityId;
     }
 
+    public long getRetainedContinuityId() {
+        return retainedContinuityId;
+    }
+
     /** Returns an entry that an earlier process had made durable and the recovered log did not reach, until the log is verified. */
     public @Nullable LogPosition findMissingLogEnd() {
         return missingLogEnd.equals(LOG_START) ? null : missingLogEnd;
@@ -107,10 +116,12 @@ public final class ContinuityRecorder {
 
     /** The write must follow that of the member file. */
     public Runnable prepareMemberWrite(long newDiskId, long newClusterId, long newTerm) {
+        boolean isRetained = retainedContinuityId != 0 && newDiskId == diskId && newClusterId == clusterId;
         diskId = newDiskId;
         clusterId = newClusterId;
         term = newTerm;
-        return prepareLogEndWrite(logEnd);
+        // Like a blank process, this one has acknowledged no entry, and the next one reads the term from its join grant.
+        return isRetained ? () -> {} : prepareLogEndWrite(logEnd);
     }
 
     /** The write must follow the sync of a longer log, and precede a truncation. */
@@ -125,6 +136,7 @@ public final class ContinuityRecorder {
     }
 
     private Runnable prepareWrite(ContinuityRecord changed) {
+        retainedContinuityId = 0;
         long currentDiskId = diskId;
         return () -> disk.writeContinuityRecord(currentDiskId, encodeRecord(changed));
     }
