@@ -79,7 +79,7 @@ public final class SpaceReserve {
     }
 
     /** Like {@link #releaseForData}, but keeps {@code keptBytes}. */
-    public void releaseForCompaction(long byteCount, long keptBytes) {
+    public void releaseUpTo(long byteCount, long keptBytes) {
         releaseDeficit(byteCount, Math.max(keptBytes, METADATA_RESERVE_BYTES));
     }
 

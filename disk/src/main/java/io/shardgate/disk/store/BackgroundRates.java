@@ -23,7 +23,7 @@ final class BackgroundRates {
     /** The wall-clock time until which RocksDB's deletion thread may be waiting. */
     private long deletionResumeMillis;
     /** The wall-clock time from which the clock last stepped back. */
-    private volatile long timeBeforeStepMillis;
+    private long timeBeforeStepMillis;
 
     BackgroundRates(RateLimiter rateLimiter, SstFileManager fileManager) {
         this.rateLimiter = rateLimiter;
@@ -33,11 +33,6 @@ final class BackgroundRates {
     /** Returns whether the wall clock has stepped back since the last {@link #setWriteRate}. Does not block. */
     boolean hasClockSteppedBack() {
         return measureStepMillis() >= MIN_STEP_MILLIS;
-    }
-
-    /** Returns whether a wait from before a step back may still last. Does not block. */
-    boolean isClockBehind() {
-        return System.currentTimeMillis() < timeBeforeStepMillis;
     }
 
     /** Sets the limit on the writes of all flushes and compactions. Deletion must outpace them, or the disk fills. */

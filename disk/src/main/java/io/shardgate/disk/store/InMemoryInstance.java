@@ -14,36 +14,20 @@ import org.rocksdb.SstFileManager;
 final class InMemoryInstance {
     private InMemoryInstance() {}
 
-    /** Makes {@code fileManager} measure free space at {@code directory}. It keeps the path of the first instance that it sees. */
-    static void registerDirectory(SstFileManager fileManager, Path directory) throws IOException {
-        runWithOptions(options -> RocksDB.open(options.setSstFileManager(fileManager), directory.toString())
-                .closeE());
-    }
-
     /**
      * Makes requests of {@code rateLimiter} on the calling thread, by the flush that recovers a WAL. {@link RateLimiter#request}
      * is not usable: it passes a priority that is out of the bounds of the limiter's arrays.
      */
     static void requestBytes(RateLimiter rateLimiter) throws IOException {
-        runWithOptions(options -> {
-            try (RocksDB database = RocksDB.open(options, "/instance")) {
-                database.put(new byte[1], new byte[1]);
-            }
-            RocksDB.open(options.setRateLimiter(rateLimiter), "/instance").closeE();
-        });
-    }
-
-    private interface Action {
-        void runAction(Options options) throws RocksDBException;
-    }
-
-    private static void runWithOptions(Action action) throws IOException {
         try (Env environment = new RocksMemEnv(Env.getDefault());
                 Options options = new Options()
                         .setEnv(environment)
                         .setCreateIfMissing(true)
                         .setWriteBufferSize(64 << 10)) {
-            action.runAction(options);
+            try (RocksDB database = RocksDB.open(options, "/instance")) {
+                database.put(new byte[1], new byte[1]);
+            }
+            RocksDB.open(options.setRateLimiter(rateLimiter), "/instance").closeE();
         } catch (RocksDBException e) {
             throw new IOException("cannot use a RocksDB instance in memory: " + e.getMessage(), e);
         }

@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import java.util.List;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
@@ -46,6 +47,7 @@ final class RocksResources implements AutoCloseable {
     private final long memtableBudgetBytes;
     private final RateLimiter rateLimiter;
     private final SstFileManager fileManager;
+    private final RocksEventListener eventListener;
     private final BackgroundRates rates;
     private final Options openOptions;
     private final Options createOptions;
@@ -73,6 +75,8 @@ final class RocksResources implements AutoCloseable {
         openOptions = createReadOptions(cache, logger);
         configureWrites(openOptions, cache, memoryBytes);
         limitCompactionSizes(openOptions, volumeBytes);
+        eventListener = registerReference(new RocksEventListener());
+        openOptions.setListeners(List.of(eventListener));
         try {
             // No logger: this JNI constructor casts its handle to the wrong base class, and the JVM crashes.
             // The ratio is high because RocksDB deletes without any limit while the trash exceeds it.
@@ -110,12 +114,8 @@ final class RocksResources implements AutoCloseable {
         return rates;
     }
 
-    /**
-     * Names a permanent directory on the volume, before any store is opened. After ENOSPC in a compaction, RocksDB resumes that
-     * store's compactions once it finds free space there.
-     */
-    void setVolumeDirectory(Path directory) throws IOException {
-        InMemoryInstance.registerDirectory(fileManager, directory);
+    RocksEventListener getEventListener() {
+        return eventListener;
     }
 
     /**
@@ -134,7 +134,7 @@ final class RocksResources implements AutoCloseable {
 
     /**
      * {@code listener} runs on RocksDB's threads after any instance has logged an error, such as a failed compaction.
-     * RocksDB's own event listener is not usable: its Java binding throws on the failed flush of a store without a WAL.
+     * The event listener cannot report that: its Java binding throws on the failed flush of a store without a WAL.
      */
     void setErrorListener(Runnable listener) {
         errorListener = listener;

@@ -102,7 +102,6 @@ final class RocksShardStore implements ShardStore {
     public CheckpointLocation createCheckpoint() {
         return calls.callOperation("create a checkpoint of", () -> {
             integrity.throwIfDamaged();
-            context.maintenance().provideFlushSpace();
             context.maintenance().getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
             sizes.markStale();
             try {
@@ -145,38 +144,11 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public void closeStore() {
-        if (stopCalls()) {
-            releaseDatabase();
-        }
-    }
-
-    /**
-     * Ends the work of all {@code stores} before it closes any. RocksDB deadlocks if an instance meets ENOSPC within 5 s after the close of the last
-     * other one with that error.
-     */
-    static void closeStores(Collection<RocksShardStore> stores) {
-        List<RocksShardStore> stoppedStores = new ArrayList<>();
-        for (RocksShardStore store : stores) {
-            if (store.stopCalls()) {
-                store.database.cancelAllBackgroundWork(false);
-                stoppedStores.add(store);
-            }
-        }
-        stoppedStores.forEach(store -> store.database.cancelAllBackgroundWork(true));
-        stoppedStores.forEach(RocksShardStore::releaseDatabase);
-    }
-
-    /** Returns false if another caller is closing the store. */
-    private boolean stopCalls() {
         if (!calls.getGuard().markClosed()) {
-            return false;
+            return;
         }
         compactor.abortCompactions();
         calls.getGuard().waitForCalls();
-        return true;
-    }
-
-    private void releaseDatabase() {
         openSnapshots.forEach(RocksStoreSnapshot::releaseSnapshot);
         RocksDatabaseCloser.closeDatabase(database);
         sizes.clearUnflushedBytes();

@@ -71,7 +71,6 @@ public final class StoreCatalog implements AutoCloseable {
         }
         RocksResources resources =
                 new RocksResources(settings.memoryBytes(), deleter.getReserve().getVolumeBytes());
-        resources.setVolumeDirectory(directory);
         context = new StoreContext(
                 resources,
                 new ValueCompressor(),
@@ -184,7 +183,7 @@ public final class StoreCatalog implements AutoCloseable {
     /** Closes the open stores without a flush. */
     @Override
     public void close() {
-        RocksShardStore.closeStores(new TreeMap<>(openStoresById).values());
+        new TreeMap<>(openStoresById).values().forEach(RocksShardStore::closeStore);
         context.maintenance().close();
         context.resources().close();
         context.compressor().close();

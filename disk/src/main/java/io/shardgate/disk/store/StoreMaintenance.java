@@ -48,7 +48,7 @@ final class StoreMaintenance implements AutoCloseable {
     /** The other threads may be waiting for the flush that a clock step has stopped. */
     private final BackgroundThread clockThread = new BackgroundThread("store-clock", this::updateWriteRate);
 
-    /** The part of the reserve that compactions leave for the log of deletions. Another program may take whatever is released. */
+    /** The part of the reserve that compactions and batches leave for the log and the flushes of deletions. Another program may take whatever is released. */
     private volatile long deletionReserveBytes;
 
     /** {@code openStores} is a thread-safe view. A store is idle after {@code idleDelay} without a write. */
@@ -63,6 +63,7 @@ final class StoreMaintenance implements AutoCloseable {
         this.memtableBudgetBytes = resources.getMemtableBudgetBytes();
         this.idleDelay = idleDelay;
         resources.setErrorListener(diagnosisThread::requestRun);
+        resources.getEventListener().setFlushListener(this::handleFlushBegin);
     }
 
     void recordWrite(long byteCount) {
@@ -110,16 +111,22 @@ final class StoreMaintenance implements AutoCloseable {
         }
     }
 
-    /** Covers the memtables of all stores, because their flushes may be queued together. */
+    /** Covers the memtables of all stores, because the log may have taken the space of a running flush. */
     void provideFlushSpace() {
-        reserve.releaseForData(unflushedBytes.get());
+        reserve.releaseUpTo(unflushedBytes.get(), deletionReserveBytes);
+    }
+
+    /** Only a flush that is about to write its file may use the part for deletions, and only if that makes it fit. */
+    private void handleFlushBegin(long memtableBytes) throws IOException {
+        if (!reserve.releaseIfSufficient(memtableBytes)) {
+            provideFlushSpace();
+        }
     }
 
     void adaptToSpace(VolumeSpace space) {
         deletionReserveBytes = 2 * space.getMinAvailableBytes();
         boolean isSpaceLow = space.freeBytes() < space.getMinFreeBytes() / 4 * 5;
-        // After ENOSPC, any limit blocks a store's compactions until a wall-clock timer has cleared that error.
-        limitCompactions(!isSpaceLow && resources.getRates().isClockBehind() ? Long.MAX_VALUE : space.freeBytes());
+        limitCompactions(space.freeBytes());
         if (resources.getRates().hasClockSteppedBack()) {
             clockThread.requestRun();
         }
@@ -155,7 +162,7 @@ final class StoreMaintenance implements AutoCloseable {
         for (RocksShardStore store : openStores) {
             StoreCompactor.Garbage garbage = store.getCompactor().flushAndEstimateGarbage();
             if (garbage.hasDeletedRows()) {
-                reserve.releaseForCompaction(
+                reserve.releaseUpTo(
                         Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2), deletionReserveBytes);
                 limitCompactions(reserve.getFileStore().getUsableSpace());
                 store.getCompactor().shrinkLevelZero();
@@ -189,7 +196,7 @@ final class StoreMaintenance implements AutoCloseable {
     }
 
     private void releaseHalfOfReserve(long keptBytes) throws IOException {
-        reserve.releaseForCompaction(reserve.getFileStore().getUsableSpace() + reserve.getSizeBytes() / 2, keptBytes);
+        reserve.releaseUpTo(reserve.getFileStore().getUsableSpace() + reserve.getSizeBytes() / 2, keptBytes);
     }
 
     private void diagnoseStores() {

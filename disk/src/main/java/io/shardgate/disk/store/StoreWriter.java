@@ -78,13 +78,11 @@ final class StoreWriter {
     }
 
     void flushRows() throws RocksDBException {
-        context.maintenance().provideFlushSpace();
         database.flush(context.resources().getFlushOptions());
         sizes.updateSizes();
     }
 
     void startFlush() throws RocksDBException {
-        context.maintenance().provideFlushSpace();
         try (FlushOptions options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             database.flush(options);
         } catch (RocksDBException e) {
@@ -97,7 +95,6 @@ final class StoreWriter {
 
     private void prepareWrite(int byteCount) {
         context.maintenance().provideMemtableMemory();
-        // Any write may make RocksDB start a flush.
         sizes.addUnflushedBytes(byteCount);
         context.maintenance().provideFlushSpace();
     }

@@ -9,7 +9,6 @@ import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +28,6 @@ class FullVolumeDeletionTest extends InterceptorTestBase {
     private static final int STORE_COUNT = 10;
 
     @Test
-    @ExpectedFailure("hasBlockedFlush=true")
     void flushEndsAfterTheDeletionOfAStoreWhoseFlushFailed() throws IOException, InterruptedException {
         Path outputFile = directory.resolve("output.log");
         Process process = new ProcessBuilder(

@@ -86,6 +86,9 @@ class BackgroundWorkTest extends InterceptorTestBase {
 
             waitForCompaction();
             assertThat(interceptor.clearFault()).isOne();
+            writeRows(store, 200);
+            assertThat(store.createCheckpoint()).isNotNull();
+            assertThat(((RocksShardStore) store).getCompactor().compactStore()).isTrue();
         }
     }
 
@@ -118,6 +121,27 @@ class BackgroundWorkTest extends InterceptorTestBase {
                 fixture.catalog().adaptToSpace(fullVolume);
                 assertThat(reserve.getSizeBytes()).isGreaterThan(fullVolume.getMinAvailableBytes());
             });
+        }
+    }
+
+    /** Hidden free space is what the node sees while another program takes all that it releases. */
+    @Test
+    void onlyAFlushThatBeginsTakesThePartOfTheReserveForDeletions() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            SpaceReserve reserve = fixture.deleter().getReserve();
+            reserve.resizeReserve(12 << 20, 0);
+            fixture.catalog().adaptToSpace(new VolumeSpace(1 << 30, 1 << 30));
+            interceptor.hideFreeSpace(true);
+
+            for (int index = 0; index < 100; index++) {
+                writeRows(store, 1);
+            }
+            long keptBytes = reserve.getSizeBytes();
+            store.flushStore();
+
+            assertThat(keptBytes).isEqualTo(8 << 20);
+            assertThat(keptBytes - reserve.getSizeBytes()).isBetween(100_000L, 1L << 20);
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.SpaceReserve;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 class FlushReserveTest {
     /** A deficit that no release reduces is what a flush sees while another program takes all released space. */
     @Test
-    @ExpectedFailure("the reserve after the flush")
     void flushOnAVolumeThatStaysFullLeavesTheReserveThatDeletionsNeed(@TempDir Path directory) throws IOException {
         SpaceReserve reserve = new SpaceReserve(directory);
         reserve.resizeReserve(12 << 20, 0);
