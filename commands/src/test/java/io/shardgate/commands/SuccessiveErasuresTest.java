@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.row.RowTables;
-import io.shardgate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SuccessiveErasuresTest {
@@ -14,7 +13,6 @@ class SuccessiveErasuresTest {
     private final InMemoryShard shard = new InMemoryShard();
 
     @Test
-    @ExpectedFailure("the purge request after the stored reply has expired")
     void laterErasureDoesNotDelayThePurgeOfAnEarlierOnesReplies() {
         shard.runLine("SET p " + EMAIL);
         assertThat(shard.runLine("GETSET p other")).contains(EMAIL);
@@ -31,6 +29,14 @@ class SuccessiveErasuresTest {
         assertThat(hasEmail()).isFalse();
         assertThat(shard.rows.get(PURGE_KEY))
                 .as("the purge request after the stored reply has expired")
+                .isNotEqualTo(formerRequest);
+
+        formerRequest = shard.rows.get(PURGE_KEY);
+        shard.timeMillis += InMemoryShard.RETENTION_MILLIS;
+        shard.expireRequestIds();
+
+        assertThat(shard.rows.get(PURGE_KEY))
+                .as("the purge request after the records of the later erasure have expired")
                 .isNotEqualTo(formerRequest);
     }
 

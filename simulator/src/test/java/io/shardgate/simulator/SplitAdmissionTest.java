@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
@@ -9,7 +11,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,10 +18,11 @@ import org.junit.jupiter.api.Test;
 
 /** A split cannot be undone, so it must not take place against a pin or without the space for its compactions. */
 class SplitAdmissionTest extends SplitFixture {
-    @Test
-    @ExpectedFailure("the shards after a successful pin")
-    void pinDuringThePreparationOfAnAutomaticSplitPreventsItOrFails() {
-        Predicate<Envelope> isSplitRequest = Scenario.hasType(ControlMessage.SplitRequest.class);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pinPreventsAnAutomaticSplitUntilItsSwitchAndThenFails(boolean isSwitchDue) {
+        Predicate<Envelope> isSplitRequest = envelope ->
+                envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue() == isSwitchDue;
         Fault preparationDelay = scenario.network.holdMessages(isSplitRequest);
         scenario.cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
         scenario.runUntilSent(isSplitRequest);
@@ -31,14 +33,13 @@ class SplitAdmissionTest extends SplitFixture {
         preparationDelay.endFault();
         scenario.runForMillis(30_000);
 
-        if (!(scenario.awaitFirst(results) instanceof AdminResult.Failed)) {
-            assertThat(fetchShardIds()).as("the shards after a successful pin").containsExactly(0);
-        }
+        assertThat(scenario.awaitFirst(results))
+                .isInstanceOf(isSwitchDue ? AdminResult.Failed.class : AdminResult.Done.class);
+        assertThat(fetchShardIds()).isEqualTo(isSwitchDue ? List.of(LOWER_ID, UPPER_ID) : List.of(0));
     }
 
     /** The simulated stores have no compactions, whose output takes the shard's size until the parent's files are deleted. */
     @Test
-    @ExpectedFailure("the result of a split that would use the margin of free space")
     void splitIsRefusedIfItsCompactionsWouldMakeTheGroupRefuseWrites() {
         long volumeBytes = 1L << 30;
         for (StorageHost member : scenario.cluster.getGroupHosts(0)) {

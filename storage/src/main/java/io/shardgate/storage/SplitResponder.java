@@ -51,7 +51,7 @@ record SplitResponder(NodeContext context, MemberData data, RoleManager roles) {
         } else if (shard.getReplica().mayHaveFormat1Rows()) {
             return "its rows are still being converted from format 1";
         } else if (context.space().getLevel() != SpaceLevel.NORMAL
-                || !context.space().hasSpaceForCopies(sizeBytes)) {
+                || !context.space().hasSpaceAboveMargin(sizeBytes)) {
             return data.member().getNodeId() + " lacks the free disk space to rewrite its "
                     + ByteSizes.formatSize(sizeBytes);
         }

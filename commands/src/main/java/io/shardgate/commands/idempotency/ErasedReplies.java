@@ -1,5 +1,7 @@
 package io.shardgate.commands.idempotency;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.SipHash;
@@ -40,11 +42,13 @@ public final class ErasedReplies {
         rows.putRow(
                 createTagKey(hashTag),
                 ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
-        requestPurge(
-                rows,
-                Arrays.stream(RetentionState.loadState(rows).batchEndsMillis())
-                        .max()
-                        .orElse(0));
+        NavigableSet<Long> watermarks = loadPurgeWatermarks(rows);
+        Arrays.stream(RetentionState.loadState(rows).batchEndsMillis()).max().ifPresent(watermarks::add);
+        if (watermarks.size() > RetentionState.MAX_BATCH_COUNT) {
+            // As with the batches, the two latest become one.
+            watermarks.remove(watermarks.lower(watermarks.last()));
+        }
+        requestPurge(rows, watermarks);
     }
 
     /** Returns whether {@code key} is that of a row that begins with the sequence of its write. */
@@ -64,21 +68,30 @@ public final class ErasedReplies {
     }
 
     /** Must accompany each advance of the watermark. */
-    static void handleFreedRecords(RowBuffer rows, long oldWatermarkMillis, long newWatermarkMillis) {
-        ByteBuffer purge = rows.findRecord(PURGE_KEY);
-        long lastBatchEndMillis = purge == null ? 0 : purge.getLong(Long.BYTES);
-        if (oldWatermarkMillis < lastBatchEndMillis && lastBatchEndMillis <= newWatermarkMillis) {
-            requestPurge(rows, 0);
+    static void handleFreedRecords(RowBuffer rows, long newWatermarkMillis) {
+        NavigableSet<Long> watermarks = loadPurgeWatermarks(rows);
+        if (watermarks.removeIf(watermarkMillis -> watermarkMillis <= newWatermarkMillis)) {
+            requestPurge(rows, watermarks);
         }
     }
 
-    private static void requestPurge(RowBuffer rows, long lastBatchEndMillis) {
-        rows.putRow(
-                PURGE_KEY,
-                ByteBuffer.allocate(2 * Long.BYTES)
-                        .putLong(rows.getSequence() + 1)
-                        .putLong(lastBatchEndMillis)
-                        .array());
+    /** Returns the watermarks at which the last records of earlier erasures are freed. */
+    private static NavigableSet<Long> loadPurgeWatermarks(RowBuffer rows) {
+        NavigableSet<Long> watermarks = new TreeSet<>();
+        byte[] row = rows.copyRow(PURGE_KEY);
+        for (int offset = Long.BYTES; row != null && offset < row.length; offset += Long.BYTES) {
+            watermarks.add(ByteBuffer.wrap(row).getLong(offset));
+        }
+        watermarks.remove(0L);
+        return watermarks;
+    }
+
+    /** Release 0.3.0 reads exactly one watermark, so the latest comes first, or 0 without any. */
+    private static void requestPurge(RowBuffer rows, NavigableSet<Long> watermarks) {
+        ByteBuffer row = ByteBuffer.allocate((1 + Math.max(1, watermarks.size())) * Long.BYTES)
+                .putLong(rows.getSequence() + 1);
+        watermarks.reversed().forEach(row::putLong);
+        rows.putRow(PURGE_KEY, row.array());
     }
 
     private static RequestRecord removeReply(RequestRecord record) {

@@ -65,7 +65,7 @@ public record RetentionState(long knownCutoffMillis, long watermarkMillis, long[
     /** Frees the records below {@code endMillis}, which exceeds the watermark, and returns the new state. */
     RetentionState advanceWatermark(RowBuffer rows, long endMillis) {
         rows.discardRange(RequestKeys.createExpiringBound(watermarkMillis), RequestKeys.createExpiringBound(endMillis));
-        ErasedReplies.handleFreedRecords(rows, watermarkMillis, endMillis);
+        ErasedReplies.handleFreedRecords(rows, endMillis);
         long[] remainingEnds = Arrays.stream(batchEndsMillis)
                 .filter(batchEndMillis -> batchEndMillis > endMillis)
                 .toArray();

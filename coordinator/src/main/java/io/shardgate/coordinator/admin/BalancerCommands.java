@@ -75,6 +75,9 @@ public final class BalancerCommands {
             }
             state.requestLog.startOperation(requestId, new Pinning(shard.id));
         }
+        if (!tracker.splits.tryCancelAutomaticSplit(shard)) {
+            return new Pending("the primary may have logged the balancer's split of shardId=" + shard.id);
+        }
         state.shardPins.pinShard(shard.id);
         for (Move move : shard.getMoves()) {
             if (move.initiator == Initiator.BALANCER

@@ -40,6 +40,7 @@ public final class SplitTracker {
         final long startMillis;
         final Set<Long> readyIncarnations = new HashSet<>();
         boolean isRunning = true;
+        boolean isSwitchRequested;
         String refusal = "";
 
         Attempt(ShardRoute route, long requestId, long startMillis) {
@@ -122,6 +123,16 @@ public final class SplitTracker {
         return isDue;
     }
 
+    /** Ends the balancer's attempt to split {@code shard}, if any. Returns false if it continues, because the primary may have logged the split. */
+    public boolean tryCancelAutomaticSplit(Shard shard) {
+        Attempt attempt = lastAttemptsByGroupId.get(shard.getRoute().groupId());
+        if (attempt == null || attempt.requestId != 0 || !isSplitting(shard)) {
+            return true;
+        }
+        attempt.isRunning = attempt.isSwitchRequested;
+        return !attempt.isRunning;
+    }
+
     public void handleReply(ControlMessage.SplitReply reply) {
         Attempt attempt = lastAttemptsByGroupId.get(reply.route().groupId());
         if (attempt == null || !attempt.isRunning || !attempt.route.equals(reply.route())) {
@@ -147,6 +158,7 @@ public final class SplitTracker {
                     && members.stream()
                             .allMatch(member -> attempt.readyIncarnations.contains(
                                     member.getHeartbeat().incarnation()));
+            attempt.isSwitchRequested |= isSwitchDue;
             members.forEach(member -> member.sendMessage(new ControlMessage.SplitRequest(attempt.route, isSwitchDue)));
             context.scheduleTask(POLL_INTERVAL_MILLIS, () -> pollMembers(attempt));
         }

@@ -1,5 +1,7 @@
 package io.shardgate.disk.store;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
@@ -92,8 +94,18 @@ final class RecordSplitter {
         return record.array();
     }
 
-    /** Deletes the parts of the permanent records that an erasure has replaced. */
-    static void deleteOrphanedParts(RocksDB database, WriteOptions writeOptions) throws RocksDBException {
+    /** Returns the changes that delete the stored parts of the row of {@code key}. A discarded range covers those of an expiring record. */
+    static List<RowChange> listPartDeletions(RocksDB database, byte[] key) throws RocksDBException {
+        byte[] header = key[0] == RowTables.PERMANENT_REQUESTS ? database.get(key) : null;
+        return header == null || !isHeader(key, header)
+                ? List.of()
+                : IntStream.range(0, Math.ceilDiv(getRecordBytes(header), PART_BYTES))
+                        .mapToObj(index -> RowChange.createChange(createPartKey(key, header, index * PART_BYTES), null))
+                        .toList();
+    }
+
+    /** Deletes the parts of the permanent records that an erasure has replaced, or that release 0.3.0 has deleted. */
+    static void deleteOrphanedParts(RocksDB database, WriteOptions writeOptions, StoreWriter writer) throws RocksDBException {
         try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
                 RocksIterator iterator = database.newIterator(options)) {
             for (iterator.seek(RowTables.createStartKey(RowTables.PERMANENT_REQUESTS));
@@ -102,10 +114,12 @@ final class RecordSplitter {
                 byte[] key = iterator.key();
                 if (isPartKey(key)) {
                     byte[] recordKey = Arrays.copyOf(key, key[PADDED_KEY_BYTES] & 0xFF);
-                    byte[] record = database.get(options, recordKey);
-                    // The header of a new record follows its parts.
-                    if (record != null && !isHeader(recordKey, record)) {
-                        database.delete(writeOptions, key);
+                    // The header of a new record follows its parts, under the lock of the batches.
+                    synchronized (writer) {
+                        byte[] record = database.get(options, recordKey);
+                        if (record == null || !isHeader(recordKey, record)) {
+                            database.delete(writeOptions, key);
+                        }
                     }
                 }
             }

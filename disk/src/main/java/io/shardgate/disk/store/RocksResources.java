@@ -57,7 +57,7 @@ final class RocksResources implements AutoCloseable {
     private volatile Runnable errorListener = () -> {};
     private volatile long compactionLimitBytes = UNREACHABLE_BYTES;
 
-    /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 10 GB. */
+    /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 17 GB. */
     RocksResources(long memoryBytes, long volumeBytes) throws IOException {
         NativeLibrary.loadLibrary();
         this.memoryBytes = memoryBytes;
@@ -250,13 +250,17 @@ final class RocksResources implements AutoCloseable {
                 .setMaxBgErrorResumeCount(0);
     }
 
-    /** Makes one compaction fit into the tenth of the volume that growing writes leave free. */
+    /** Makes one compaction fit into a quarter of the reserve, because deletions and other programs may have taken all other space. */
     private static void limitCompactionSizes(Options options, long volumeBytes) {
         long stepBytes = Math.max(volumeBytes / 128, 512 << 10);
         options.setWriteBufferSize(Math.min(options.writeBufferSize(), stepBytes))
                 .setMaxBytesForLevelBase(Math.min(options.maxBytesForLevelBase(), 2 * stepBytes))
                 .setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 2));
-        options.setMaxCompactionBytes(Math.min(25 * options.targetFileSizeBase(), 4 * stepBytes));
+        options.setMaxCompactionBytes(Math.min(25 * options.targetFileSizeBase(), stepBytes / 2 * 3));
+        if (stepBytes <= 4 * options.targetFileSizeBase()) {
+            // A compaction takes whole files of the last level, which is usually the third.
+            options.setTargetFileSizeMultiplier(1);
+        }
     }
 
     private <T extends AbstractNativeReference> T registerReference(T reference) {

@@ -39,6 +39,12 @@ final class StoreCompactor {
     private final AtomicLong cleanedSequence = new AtomicLong(-1);
     private volatile long estimatedSequence = -1;
 
+    /** What an estimate has found and no pass has freed completely. A later estimate may miss it, once a part is compacted or folded. */
+    private volatile Garbage pendingGarbage = new Garbage(false, false);
+
+    /** The rows that are stored twice, because the compaction after their fold has not completed. */
+    private volatile GarbageSampler.@Nullable KeyRange foldedRange;
+
     StoreCompactor(RocksResources resources, StoreCalls calls, StoreWriter writer, StoreSizes sizes, RowFolder folder) {
         this.resources = resources;
         this.calls = calls;
@@ -82,44 +88,62 @@ final class StoreCompactor {
         return cleanedSequence.get() >= 0;
     }
 
-    /** Finds none if the store has not changed since the last estimate, or a snapshot keeps its garbage. */
+    /** Returns the garbage that remains to be freed, or none while a snapshot keeps it. */
     Garbage flushAndEstimateGarbage() {
         AtomicReference<Garbage> garbage = new AtomicReference<>(new Garbage(false, false));
         calls.runBackgroundOperation(() -> {
-            if (estimatedSequence != writer.getAppliedSequence()) {
-                estimatedSequence = writer.getAppliedSequence();
+            long sequence = writer.getAppliedSequence();
+            if (estimatedSequence != sequence || !pendingGarbage.equals(garbage.get())) {
                 writer.flushRows();
                 if (hasOldSnapshot()) {
                     folder.requestSnapshot();
-                    estimatedSequence = -1;
-                } else {
-                    garbage.set(estimateGarbage());
+                    return;
                 }
+                Garbage estimate = estimateGarbage();
+                estimatedSequence = sequence;
+                pendingGarbage = new Garbage(
+                        pendingGarbage.hasDeletedRows() || estimate.hasDeletedRows(),
+                        pendingGarbage.hasDeletedFields() || estimate.hasDeletedFields());
+                garbage.set(pendingGarbage);
             }
         });
         return requireNonNull(garbage.get());
     }
 
-    /** Frees the deleted fields of hashes, in key ranges whose rewrite fits the free space. */
-    void foldAndCompactRows() {
+    /** Frees the deleted fields of hashes, in key ranges whose rewrite fits the free space. Returns false if another call must follow. */
+    boolean foldAndCompactRows() {
         calls.runBackgroundOperation(() -> {
-            for (byte table : new byte[] {RowTables.PAGES, RowTables.HEADS}) {
-                byte[] fromKey = RowTables.createStartKey(table);
-                while (fromKey != null
-                        && estimatedSequence >= 0
-                        && !calls.getGuard().isClosed()) {
-                    long formerSequenceNumber = database.getLatestSequenceNumber();
-                    byte[] toKey = folder.foldRows(
-                            fromKey, Math.min(MAX_FOLDED_RANGE_BYTES, resources.getCompactionLimitBytes() / 4));
-                    if (database.getLatestSequenceNumber() != formerSequenceNumber) {
-                        writer.flushRows();
-                        waitForEarlierSnapshots();
-                        compactRange(fromKey, toKey == null ? RowTables.createEndKey(table) : toKey);
-                    }
-                    fromKey = toKey;
+            boolean isComplete = compactFoldedRange() && foldTable(RowTables.PAGES) && foldTable(RowTables.HEADS);
+            pendingGarbage = new Garbage(pendingGarbage.hasDeletedRows(), !isComplete);
+        });
+        return !pendingGarbage.hasDeletedFields();
+    }
+
+    /** Folds no further range until the compaction of the previous one has returned the space that its fold took. */
+    private boolean foldTable(byte table) throws RocksDBException {
+        byte[] fromKey = RowTables.createStartKey(table);
+        while (fromKey != null && !calls.getGuard().isClosed()) {
+            long formerSequenceNumber = database.getLatestSequenceNumber();
+            byte[] toKey =
+                    folder.foldRows(fromKey, Math.min(MAX_FOLDED_RANGE_BYTES, resources.getCompactionLimitBytes() / 4));
+            if (database.getLatestSequenceNumber() != formerSequenceNumber) {
+                foldedRange = new GarbageSampler.KeyRange(fromKey, toKey == null ? RowTables.createEndKey(table) : toKey);
+                writer.flushRows();
+                if (!compactFoldedRange()) {
+                    return false;
                 }
             }
-        });
+            fromKey = toKey;
+        }
+        return true;
+    }
+
+    private boolean compactFoldedRange() throws RocksDBException {
+        GarbageSampler.KeyRange range = foldedRange;
+        if (range != null && waitUntilGarbageIsUnused() && compactRange(range.fromKey(), range.toKey())) {
+            foldedRange = null;
+        }
+        return foldedRange == null;
     }
 
     /** Compacts single files until the rest of level 0 fits into one compaction. */
@@ -136,13 +160,13 @@ final class StoreCompactor {
         });
     }
 
-    /** Returns false if a step of the compaction lacked space. */
+    /** Returns false if a step of the compaction lacked space, or a snapshot has kept garbage. */
     boolean compactStore() {
         calls.runBackgroundOperation(() -> {
-            waitForEarlierSnapshots();
-            compactAllFiles();
+            boolean isGarbageUnused = waitUntilGarbageIsUnused();
+            pendingGarbage = new Garbage(!compactAllFiles() || !isGarbageUnused, pendingGarbage.hasDeletedFields());
         });
-        return estimatedSequence >= 0;
+        return !pendingGarbage.hasDeletedRows();
     }
 
     /** Returns whether the table files are free of every deleted or overwritten row that was flushed before the call. */
@@ -159,8 +183,14 @@ final class StoreCompactor {
     /** Returns false if a snapshot still retains rows that were deleted before the call. */
     private boolean waitUntilGarbageIsUnused() throws RocksDBException {
         long sequenceNumber = database.getLatestSequenceNumber();
-        waitForEarlierSnapshots();
-        return !hasSnapshotBefore(sequenceNumber);
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MAX_READ_SNAPSHOT_SECONDS);
+        while (hasSnapshotBefore(sequenceNumber)) {
+            if (System.nanoTime() - deadlineNanos > 0 || calls.getGuard().isClosed()) {
+                return false;
+            }
+            LockSupport.parkNanos(SNAPSHOT_POLL_NANOS);
+        }
+        return true;
     }
 
     private Garbage estimateGarbage() throws RocksDBException {
@@ -171,19 +201,6 @@ final class StoreCompactor {
                                 > minRatio * sizes.getSizeBytes()
                         || new GarbageSampler(database, options).estimateGarbageRatio() > minRatio,
                 new GarbageSampler(database, options, folder::measureFoldedBytes).estimateGarbageRatio() > minRatio);
-    }
-
-    /** A snapshot that outlasts this wait keeps the garbage, so the estimate is repeated later. */
-    private void waitForEarlierSnapshots() throws RocksDBException {
-        long sequenceNumber = database.getLatestSequenceNumber();
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MAX_READ_SNAPSHOT_SECONDS);
-        while (hasSnapshotBefore(sequenceNumber)) {
-            if (System.nanoTime() - deadlineNanos > 0 || calls.getGuard().isClosed()) {
-                estimatedSequence = -1;
-                return;
-            }
-            LockSupport.parkNanos(SNAPSHOT_POLL_NANOS);
-        }
     }
 
     private boolean hasSnapshotBefore(long sequenceNumber) throws RocksDBException {
@@ -231,6 +248,7 @@ final class StoreCompactor {
             if (!RocksErrors.isCompactionTooLarge(e)) {
                 throw e;
             }
+            // Whichever pass this was, the store has garbage that no later write may reveal.
             estimatedSequence = -1;
         } finally {
             manualCompactionCount.decrementAndGet();

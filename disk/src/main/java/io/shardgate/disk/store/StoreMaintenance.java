@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import java.util.function.BooleanSupplier;
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.SpaceReserve;
@@ -162,22 +163,25 @@ final class StoreMaintenance implements AutoCloseable {
         for (RocksShardStore store : openStores) {
             StoreCompactor.Garbage garbage = store.getCompactor().flushAndEstimateGarbage();
             if (garbage.hasDeletedRows()) {
-                reserve.releaseUpTo(
-                        Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2), deletionReserveBytes);
-                limitCompactions(reserve.getFileStore().getUsableSpace());
-                store.getCompactor().shrinkLevelZero();
-                if (!store.getCompactor().compactStore()) {
-                    boolean isReleasedSpaceFree = reserve.getFileStore().getUsableSpace() >= MIN_UNTAKEN_BYTES;
-                    releaseHalfOfReserve(isReleasedSpaceFree ? 0 : deletionReserveBytes);
-                }
-
+                runWithReserve(store, store.getCompactor()::compactStore);
             } else if (store.getSizes().getBacklog() > 0) {
                 // A compaction of level 0 may be waiting for space, and would finally stall the deletions.
                 releaseHalfOfReserve(store.getSizes().getBacklog() >= WRITE_DELAY_BACKLOG ? 0 : deletionReserveBytes);
             }
             if (garbage.hasDeletedFields()) {
-                store.getCompactor().foldAndCompactRows();
+                runWithReserve(store, store.getCompactor()::foldAndCompactRows);
             }
+        }
+    }
+
+    /** Runs {@code pass} with a part of the reserve. If that returns false, its next attempt gets more. */
+    private void runWithReserve(RocksShardStore store, BooleanSupplier pass) throws IOException {
+        reserve.releaseUpTo(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2), deletionReserveBytes);
+        limitCompactions(reserve.getFileStore().getUsableSpace());
+        store.getCompactor().shrinkLevelZero();
+        if (!pass.getAsBoolean()) {
+            boolean isReleasedSpaceFree = reserve.getFileStore().getUsableSpace() >= MIN_UNTAKEN_BYTES;
+            releaseHalfOfReserve(isReleasedSpaceFree ? 0 : deletionReserveBytes);
         }
     }
 

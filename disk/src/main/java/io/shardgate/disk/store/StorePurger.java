@@ -49,7 +49,7 @@ final class StorePurger {
             RocksDB database = calls.getDatabase();
             byte[] request = findOpenRequest(REQUEST_KEY, PROOF_KEY);
             if (request != null) {
-                RecordSplitter.deleteOrphanedParts(database, context.resources().getWriteOptions());
+                RecordSplitter.deleteOrphanedParts(database, context.resources().getWriteOptions(), writer);
                 flushRows();
                 if (finishPurge(compactor.removeAllGarbage(), PROOF_KEY, request)) {
                     LOGGER.info("Purged the erased rows of store={}", database.getName());

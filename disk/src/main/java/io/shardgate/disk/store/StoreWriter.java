@@ -120,7 +120,10 @@ final class StoreWriter {
         for (RowChange change : RowCoalescer.coalesceChanges(changes)) {
             switch (change.kind()) {
                 case DISCARD_RANGE -> discardedRanges.addRange(change).ifPresent(prepared::add);
-                case DELETE -> prepared.add(change);
+                case DELETE -> {
+                    prepared.add(change);
+                    prepared.addAll(RecordSplitter.listPartDeletions(database, change.key()));
+                }
                 default ->
                     prepared.add(
                             context.splitter().shouldSplit(change)

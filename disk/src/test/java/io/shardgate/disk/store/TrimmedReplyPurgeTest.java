@@ -1,5 +1,13 @@
 package io.shardgate.disk.store;
 
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksDB;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import io.shardgate.core.disk.ShardStore;
+import static io.shardgate.disk.DiskFixtures.createRandomBytes;
+import static io.shardgate.disk.DiskFixtures.listFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +15,6 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,46 +27,62 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TrimmedReplyPurgeTest {
     private static final byte[] KEY = {RowTables.PERMANENT_REQUESTS, 1};
+    private static final StoreId STORE_ID = new StoreId(0, 0);
+    private static final byte[] RECORD = createRandomBytes(1, 200_000);
 
-    /** The trim after a split deletes the sibling's permanent request records in this way. */
-    @Test
-    @ExpectedFailure("the table files with bytes of the deleted reply")
-    void purgeRemovesEveryPartOfADeletedRequestRecord(@TempDir Path directory) throws IOException {
-        byte[] record = new byte[200_000];
-        new Random(1).nextBytes(record);
-        String marker = new String(record, 50_000, 32, ISO_8859_1);
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void storeRecord() throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             fixture.catalog().setFormatLevelSource(() -> FormatLevels.MAX_SUPPORTED);
-            RocksShardStore store = (RocksShardStore) fixture.catalog().openStore(new StoreId(0, 0));
-            store.applyBatch(List.of(RowChange.createChange(KEY, record)), 1);
-            store.flushStore();
-
-            store.applyBatch(
-                    List.of(
-                            RowChange.createChange(KEY, null),
-                            RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[16])),
-                    2);
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            store.applyBatch(List.of(RowChange.createChange(KEY, RECORD)), 1);
             store.flushStore();
         }
-        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
-            ((RocksShardStore) fixture.catalog().openStore(new StoreId(0, 0)))
-                    .getPurger()
-                    .purgeIfRequested();
-        }
-
-        assertThat(listTablesWith(directory, marker))
-                .as("the table files with bytes of the deleted reply")
-                .isEmpty();
+        assertThat(listTablesWithRecord()).isNotEmpty();
     }
 
-    private static List<Path> listTablesWith(Path directory, String marker) throws IOException {
+    /** The trim after a split deletes the sibling's permanent request records in this way, and requests no purge. */
+    @Test
+    void compactionRemovesEveryPartOfADeletedRequestRecord() throws IOException {
+        applyChangeAndRun(RowChange.createChange(KEY, null), store -> store.getCompactor().compactStore());
+
+        assertThat(listTablesWithRecord()).isEmpty();
+    }
+
+    @Test
+    void purgeRemovesThePartsThatThePreviousReleaseHasLeft() throws IOException, RocksDBException {
+        try (RocksResources resources = new RocksResources(CatalogFixture.MEMORY_BYTES, 1L << 40);
+                RocksDB database = RocksDB.open(
+                        resources.getOpenOptions(),
+                        StoreCatalog.getPath(directory.resolve("stores"), STORE_ID, 0).toString())) {
+            database.delete(resources.getWriteOptions(), KEY);
+            database.flush(resources.getFlushOptions());
+        }
+
+        applyChangeAndRun(
+                RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, createRandomBytes(2, 16)),
+                store -> store.getPurger().purgeIfRequested());
+
+        assertThat(listTablesWithRecord()).isEmpty();
+    }
+
+    private void applyChangeAndRun(RowChange change, Consumer<RocksShardStore> action) throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            RocksShardStore store = (RocksShardStore) fixture.catalog().openStore(STORE_ID);
+            store.applyBatch(List.of(change), 2);
+            action.accept(store);
+        }
+    }
+
+    private List<Path> listTablesWithRecord() throws IOException {
         List<Path> matches = new ArrayList<>();
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path table :
-                    paths.filter(path -> path.toString().endsWith(".sst")).toList()) {
-                if (Files.readString(table, ISO_8859_1).contains(marker)) {
-                    matches.add(table);
-                }
+        for (Path table : listFiles(directory, ".sst")) {
+            String content = Files.readString(table, ISO_8859_1);
+            if (IntStream.of(50_000, 150_000).anyMatch(offset -> content.contains(new String(RECORD, offset, 32, ISO_8859_1)))) {
+                matches.add(table);
             }
         }
         return matches;

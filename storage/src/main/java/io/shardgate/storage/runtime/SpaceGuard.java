@@ -220,6 +220,12 @@ public final class SpaceGuard {
         return byteCount + getCopyHeadroomBytes() <= disk.getVolumeSpace().freeBytes();
     }
 
+    /** Returns whether {@code byteCount} further bytes leave the free space that growing writes need. */
+    public boolean hasSpaceAboveMargin(long byteCount) {
+        VolumeSpace space = disk.getVolumeSpace();
+        return byteCount + space.getMinFreeBytes() <= space.freeBytes();
+    }
+
     /** While the group is short of space its data does not grow, so a member may become as full as its peers. */
     private long getCopyHeadroomBytes() {
         boolean isGrowing = groupLevel == SpaceLevel.NORMAL;
