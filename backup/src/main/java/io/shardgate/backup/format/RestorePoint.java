@@ -1,6 +1,7 @@
 package io.shardgate.backup.format;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.core.topology.PoolCatalog;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param regressionNumber the number of the last point in which a shard's {@code firstSequence} decreased, or 0
  * @param retention the newest that any coordinator has used for this archive; absent in a point of release 0.3.0
+ * @param differences all that the archive's coordinators have learned of. One that an earlier point lacks makes that point suspect
  * @param groups lets another coordinator continue the backup; a restore does not use it
  */
 public record RestorePoint(
@@ -29,7 +31,8 @@ public record RestorePoint(
         @Tag(4) List<ShardChain> shards,
         @Tag(5) List<ArchivedLog> groups,
         @Tag(6) long regressionNumber,
-        @Tag(20) @Nullable RetentionRule retention) {
+        @Tag(20) @Nullable RetentionRule retention,
+        @Tag(640) List<StoreDifference> differences) {
 
     public RestorePoint(
             long backupId,
@@ -38,7 +41,7 @@ public record RestorePoint(
             List<ShardChain> shards,
             List<ArchivedLog> groups,
             long regressionNumber) {
-        this(backupId, formatLevel, pools, shards, groups, regressionNumber, null);
+        this(backupId, formatLevel, pools, shards, groups, regressionNumber, null, List.of());
     }
 
     /** The settings of one version that decide which points expire. */
@@ -66,6 +69,7 @@ public record RestorePoint(
      *
      * @param checkpoint the rows at {@code firstSequence}; absent until they are uploaded
      * @param segmentBytes about the size of those writes
+     * @param erasureSequence the last write that has removed rows which must leave the archive too, or 0
      */
     public record ShardChain(
             @Tag(1) int shardId,
@@ -73,7 +77,18 @@ public record RestorePoint(
             @Tag(3) long sequence,
             @Tag(4) List<SequenceRange> lostRanges,
             @Tag(5) @Nullable ArchivedCheckpoint checkpoint,
-            @Tag(6) long segmentBytes) {
+            @Tag(6) long segmentBytes,
+            @Tag(640) long erasureSequence) {
+        public ShardChain(
+                int shardId,
+                long firstSequence,
+                long sequence,
+                List<SequenceRange> lostRanges,
+                @Nullable ArchivedCheckpoint checkpoint,
+                long segmentBytes) {
+            this(shardId, firstSequence, sequence, lostRanges, checkpoint, segmentBytes, 0);
+        }
+
         /** Returns this chain as the start of that of a descendant. */
         public ShardChain passToDescendant(int descendantId) {
             return new ShardChain(
@@ -92,7 +107,8 @@ public record RestorePoint(
                                             - ShardIds.getDepth(shardId),
                                     checkpoint.differenceIndex(),
                                     checkpoint.isSuspect()),
-                    segmentBytes);
+                    segmentBytes,
+                    erasureSequence);
         }
 
         public boolean hasSuspectCheckpoint() {
@@ -111,7 +127,7 @@ public record RestorePoint(
                     checkpoint.ancestorLevel(),
                     checkpoint.differenceIndex(),
                     true);
-            return new ShardChain(shardId, firstSequence, sequence, lostRanges, suspect, segmentBytes);
+            return new ShardChain(shardId, firstSequence, sequence, lostRanges, suspect, segmentBytes, erasureSequence);
         }
 
         /** Returns {@code otherSequence} if it is in this history, and otherwise the last sequence before it that is. */
@@ -159,6 +175,12 @@ public record RestorePoint(
         } catch (UnknownPoolException e) {
             return Optional.empty();
         }
+    }
+
+    public List<StoreDifference> listDifferencesSince(RestorePoint earlierPoint) {
+        return differences.stream()
+                .filter(difference -> !earlierPoint.differences.contains(difference))
+                .toList();
     }
 
     public List<Integer> listShardIds() {

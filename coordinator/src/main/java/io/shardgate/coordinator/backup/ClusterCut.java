@@ -4,9 +4,11 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.protocol.ShardIds;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 /**
  * The committed state of the groups that have answered, by group ID.
  *
+ * @param isTimeDisputed no group has a majority of agreeing clocks, so {@code timeMillis} is only an upper bound
  * @param isComplete every group has answered, and every shard has an owner
  * @param isConsistent it is complete, and all groups had this state at {@code timeMillis}
  */
@@ -26,6 +29,7 @@ record ClusterCut(
         List<PoolDefinition> pools,
         Set<Integer> shardIds,
         long timeMillis,
+        boolean isTimeDisputed,
         boolean isComplete,
         boolean isConsistent) {
     /** Returns the newest state of each shard. The target of a move may have committed writes that its source has not. */
@@ -41,6 +45,22 @@ record ClusterCut(
                         shard,
                         (first, second) -> second.sequence() > first.sequence() ? second : first));
         return shards.values();
+    }
+
+    List<StoreDifference> listNewDifferences(List<StoreDifference> knownDifferences) {
+        return groups.values().stream()
+                .flatMap(group -> group.differences().stream())
+                .filter(difference -> !knownDifferences.contains(difference))
+                .toList();
+    }
+
+    /** Returns {@code knownDifferences} with those of this cut, which replace the earlier one of their shard and group. */
+    List<StoreDifference> mergeDifferences(List<StoreDifference> knownDifferences) {
+        Map<List<Integer>, StoreDifference> differences = new LinkedHashMap<>();
+        Stream.concat(knownDifferences.stream(), listNewDifferences(knownDifferences).stream())
+                .forEach(
+                        difference -> differences.put(List.of(difference.shardId(), difference.groupId()), difference));
+        return List.copyOf(differences.values());
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.backup;
 
+import io.shardgate.backup.format.PointName;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
@@ -19,8 +20,6 @@ import java.util.stream.Stream;
 
 /** One {@link CutRequest} to every group. It counts only the replies in the terms that were allocated at its start. */
 final class CutPass {
-    private static final long TIMEOUT_MILLIS = 1_000;
-
     final NavigableMap<Integer, GroupCut> cuts = new TreeMap<>();
     final long startMillis;
     private final long wallClockMillis;
@@ -37,8 +36,11 @@ final class CutPass {
     /** The highest lower bound of this pass's start by the clocks of any group, or 0. */
     private long groupTimeMillis;
 
-    /** The lowest upper bound of any group, so that a group without a majority of clocks overrules no other. */
+    /** The lowest upper bound of any group. */
     private long maxTimeMillis = Long.MAX_VALUE;
+
+    /** The latest clock of the groups without a majority of clocks, or 0. */
+    private long disputedTimeMillis;
 
     private CutPass(BackupContext context, long maxHoldNanos, boolean needsFollowers, Consumer<CutPass> endListener) {
         this.context = context;
@@ -64,7 +66,7 @@ final class CutPass {
             groups.forEach(group -> group.listNodes(node -> !node.getId().equals(group.getPrimaryId()))
                     .forEach(node -> node.sendMessage(request)));
         }
-        context.scheduleTask(TIMEOUT_MILLIS, pass::endPass);
+        context.scheduleTask(PointName.CUT_TIMEOUT_MILLIS, pass::endPass);
     }
 
     /** Returns whether a primary has refused to hold its commits, or would have. */
@@ -72,9 +74,19 @@ final class CutPass {
         return isSwitching;
     }
 
-    /** Returns the Unix time of this pass's start. The members' clocks outvote a wrong one of the coordinator. */
+    /**
+     * Returns the Unix time of this pass's start. The members' clocks outvote a wrong one of the coordinator. A disputed time is the
+     * latest clock, so that no restore to an earlier time gets this pass's writes.
+     */
     long getTimeMillis() {
-        return Math.max(groupTimeMillis, Math.min(wallClockMillis, maxTimeMillis));
+        return isTimeDisputed()
+                ? Math.max(wallClockMillis, disputedTimeMillis)
+                : Math.max(groupTimeMillis, Math.min(wallClockMillis, maxTimeMillis));
+    }
+
+    /** The coordinator's clock settles no dispute, because it may be that of a member's host. */
+    boolean isTimeDisputed() {
+        return groupTimeMillis == 0 && disputedTimeMillis != 0;
     }
 
     boolean hasAllReplies() {
@@ -110,6 +122,7 @@ final class CutPass {
             groupTimeMillis = Math.max(groupTimeMillis, minStartMillis);
             maxTimeMillis = Math.min(maxTimeMillis, reply.maxTimeMillis());
         }
+        disputedTimeMillis = Math.max(disputedTimeMillis, reply.disputedTimeMillis());
         isSwitching |= reply.isSwitching();
         boolean lacksOnlyStoppedGroups = servingGroupCount < terms.size() && cuts.size() == servingGroupCount;
         if (hasAllReplies() || lacksOnlyStoppedGroups || (isSwitching && maxHoldNanos != 0)) {

@@ -30,8 +30,9 @@ public sealed interface BackupMessage extends Message {
      *
      * @param cut present on a serving primary
      * @param isSwitching a shard of the group is changing its owner, so the primary holds no commit
-     * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has two clocks
+     * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has a majority of them
      * @param maxTimeMillis an upper bound of it, or 0
+     * @param disputedTimeMillis the latest of the clocks of a primary without such a majority, or 0
      */
     @Tag(value = 483, level = 4)
     record CutReply(
@@ -41,14 +42,26 @@ public sealed interface BackupMessage extends Message {
             @Tag(4) @Nullable GroupCut cut,
             @Tag(5) boolean isSwitching,
             @Tag(20) long minTimeMillis,
-            @Tag(21) long maxTimeMillis)
+            @Tag(21) long maxTimeMillis,
+            @Tag(660) long disputedTimeMillis)
             implements BackupMessage {}
 
-    /** The committed state of each shard of which a group has a store, including those that it imports. */
+    /**
+     * The committed state of each shard of which a group has a store, including those that it imports.
+     *
+     * @param differences also those of the shards that have since moved away or were split
+     */
     record GroupCut(
             @Tag(1) long term,
             @Tag(2) long commitIndex,
-            @Tag(3) List<ShardCut> shards) {}
+            @Tag(3) List<ShardCut> shards,
+            @Tag(640) List<StoreDifference> differences) {}
+
+    /** The last scrub that found differing stores of a shard in one group. */
+    record StoreDifference(
+            @Tag(1) int shardId,
+            @Tag(2) int groupId,
+            @Tag(3) long logIndex) {}
 
     /** {@code differenceIndex} is the log index of the last scrub that found differing stores of the shard in this group, or 0. */
     record ShardCut(
@@ -122,12 +135,21 @@ public sealed interface BackupMessage extends Message {
         LOG_MISSING
     }
 
-    /** Consecutive writes after {@code previousSequence} that the archive holds. Both sequences of a checkpoint are equal. */
+    /**
+     * Consecutive writes after {@code previousSequence} that the archive holds. Both sequences of a checkpoint are equal.
+     *
+     * @param erasureSequence the shard's last write in this upload that has removed rows which must leave the archive too, or 0
+     */
     record UploadedRange(
             @Tag(1) int shardId,
             @Tag(2) long previousSequence,
             @Tag(3) long lastSequence,
-            @Tag(4) long byteCount) {}
+            @Tag(4) long byteCount,
+            @Tag(640) long erasureSequence) {
+        public UploadedRange(int shardId, long previousSequence, long lastSequence, long byteCount) {
+            this(shardId, previousSequence, lastSequence, byteCount, 0);
+        }
+    }
 
     /** A restore has replaced these clusters, none of which has committed a write. Their nodes and routers start again without state. */
     @Tag(value = 486, level = 4)

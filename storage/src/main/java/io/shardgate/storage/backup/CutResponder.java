@@ -5,6 +5,7 @@ import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.ShardCut;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.TaskScope;
 import io.shardgate.storage.replication.Primary;
@@ -19,6 +20,7 @@ import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,13 +71,15 @@ final class CutResponder {
     private CutReply createReply(CutRequest request, @Nullable Primary primary, boolean isSwitching) {
         long minTimeMillis = 0;
         long maxTimeMillis = 0;
+        long disputedTimeMillis = 0;
         if (primary != null) {
             GroupTime time = primary.getGroupClock().getTime();
-            if (time.clockCount() >= 2) {
-                long ageMillis = primary.getGroupClock().getTimeAgeMillis();
-                // Without a majority of the members' clocks, the coordinator's clock decides between the two.
-                minTimeMillis = Math.max(time.timeMillis(), time.writeTimeMillis()) + ageMillis;
+            long ageMillis = primary.getGroupClock().getTimeAgeMillis();
+            if (time.writeTimeMillis() != 0) {
+                minTimeMillis = time.writeTimeMillis() + ageMillis;
                 maxTimeMillis = time.deadlineBaseMillis() + ageMillis;
+            } else {
+                disputedTimeMillis = Math.max(time.latestMillis(), time.deadlineBaseMillis()) + ageMillis;
             }
         }
         return new CutReply(
@@ -85,7 +89,8 @@ final class CutResponder {
                 primary == null ? null : createCut(),
                 isSwitching,
                 minTimeMillis,
-                maxTimeMillis);
+                maxTimeMillis,
+                disputedTimeMillis);
     }
 
     private void releaseCommits() {
@@ -122,6 +127,14 @@ final class CutResponder {
                         shard.getScrubResult().lastDifferenceIndex()));
             }
         }
-        return new GroupCut(data.member().getTerm(), data.state().getCommitIndex(), shards);
+        List<StoreDifference> differences = Stream.concat(
+                        data.state().listShards().stream(), data.state().listDifferingFormerShards().stream())
+                .filter(shard -> shard.getScrubResult().lastDifferenceIndex() != 0)
+                .map(shard -> new StoreDifference(
+                        shard.getShardId(),
+                        data.member().getGroupId(),
+                        shard.getScrubResult().lastDifferenceIndex()))
+                .toList();
+        return new GroupCut(data.member().getTerm(), data.state().getCommitIndex(), shards, differences);
     }
 }
