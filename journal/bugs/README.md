@@ -196,6 +196,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
 - [A copy of the coordinators in another DNS scope overwrote its original](copy-with-equal-addresses.md)
+- [A member's return to its current disk did not end the outage of an old one](current-disk-after-an-old-one.md)
 - [A deposed coordinator took a node from the elected one](deposed-coordinator-keeps-a-node.md)
 - [Old metadata and an empty disk let a deposed primary commit again](deposed-primary-gains-a-new-disk.md)
 - [A dry run bound empty coordinators to another cluster](dry-run-adopts-cluster.md)
@@ -216,6 +217,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A repeated `--adopt-coordinators` deleted a coordinator's member list](repeated-adoption.md)
 - [Coordinators resigned without end](repeated-resignations.md)
 - [A replacement on old metadata got every member refused](replacement-on-old-metadata.md)
+- [Three restarts that no rule can tell from a restore](restarts-that-look-like-restores.md)
 - [Old metadata and one old disk got a stale member appointed](router-detects-old-metadata.md)
 - [The shards of a group that was lost with the coordinators stayed unavailable](shards-of-a-forgotten-group.md)
 - [A slow coordinator began a metadata epoch](slow-coordinator-begins-an-epoch.md)
@@ -245,6 +247,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A delayed proposal replaced an accepted pool](delayed-pool-proposal.md)
 - [Each pipelined command waited for its own refresh of the pools](repeated-pool-refresh.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
+- [A split used the margin of free space, and ignored a pin](split-admission.md)
 - [Empty coordinators never learned a split whose group was removed](split-of-a-removed-group.md)
 - [A split ended all three members for lack of file descriptors](split-without-descriptors.md)
 
@@ -374,7 +377,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A node on a full volume hung while it closed its stores](close-deadlock-on-full-volume.md)
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
+- [`NOSPACE` outlasted deletions, and the stores grew](deletions-free-no-space.md)
 - [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
+- [Erased stored replies stayed in the files](erased-replies-in-files.md)
 - [An idle group kept erased values in `log/last-blocks`](erased-values-in-last-blocks.md)
 - [No failover completes beside a follower that has stopped for lack of space](full-follower-blocks-failover.md)
 - [A full primary kept its role after disk stalls of its followers](full-primary-beside-unfit-followers.md)

@@ -11,11 +11,7 @@ RocksDB clears that error once it finds space at the path of the first store tha
 
 ## Fix
 
-An instance in memory, named after the permanent `stores` directory, is opened first.
-
-## Cost
-
-One such instance at each start.
+An instance in memory, named after the permanent `stores` directory, was opened first. That recovery is [now off](close-deadlock-on-full-volume.md), so no path is needed.
 
 ## Test
 

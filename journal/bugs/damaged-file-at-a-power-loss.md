@@ -1,6 +1,6 @@
 # One damaged file at a power loss needs a forced recovery
 
-**Found by** the independent check, with `--faults damage --seed 1606 --shards 6`. [Continuity records](../continuity-record.md) and a second copy of each state file have since closed it.
+**Found by** the independent check, with `--faults damage --seed 1606 --shards 6`. [Continuity records](../continuity-record.md) and a second copy of each state file have since closed it for state files, and for a log with permanent records. A damaged log with the default records is still open.
 
 **Symptom.** One bit of a follower's `lineage` file was flipped, and all three members restarted. That member quarantined its files, and the group had no primary. Commit 48bf49c7 resumed.
 
@@ -17,4 +17,4 @@
 
 `group recover` keeps every write if the other two disks are current.
 
-**Test.** `LostDiskTest.groupResumesAfterAPowerLossThatRevealsADamagedFile`.
+**Test.** `LostDiskTest.groupResumesAfterAPowerLossThatRevealsADamagedFile`. Its variant without permanent records is expected to fail.

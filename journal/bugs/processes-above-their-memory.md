@@ -27,6 +27,9 @@ Splitting alone left 1,183 MiB, and the first four fixes 1,084. Splitting in the
 **What cannot be fixed.** `--memory` may be as small as 96 MiB, while a reply of 64 MiB needs a heap of 320 MiB, and the JVM about 240 MiB more.
 A smaller heap would lower the stated size limits. Refusing to start would stop small deployments at their upgrade, and local clusters of hundreds of processes.
 
+**Second fix, in part.** The excess ends a process only where a limit is enforced. A process now refuses a machine or container below its role's peak: 1 GiB for a storage node and 768 MiB for a router, as measured above,
+and 512 MiB for a coordinator, which is its heap limit and an estimate of the JVM. Small containers must be enlarged before the upgrade. On a larger machine, a small `--memory` still starts, and can be exceeded.
+
 A cluster at format level 2 keeps whole records, so that it can be rolled back.
 
-**Tests.** `PeakMemoryTest`, `LargeRequestRecordTest`, `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`. `SmallestMemoryTest` and `TlsMemoryTest` are expected failures.
+**Tests.** `PeakMemoryTest`, `LargeRequestRecordTest`, `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`, `TlsMemoryTest`, and `ResourceOptionsTest.refusesAContainerThatTheLargestRequestsCanExceed`. `SmallestMemoryTest` is an expected failure.

@@ -40,11 +40,16 @@ and fills a volume until that excess is below 20 MiB.
 
 ## Flushes
 
-A flush can still give away that part, as `FlushReserveTest` shows. Each batch releases the space of all memtables, because RocksDB may start a flush at any write, and its event
-listener is not usable. It is not fixed, because deletions need flushes too:
+Each batch released the space of all memtables, because RocksDB may start a flush at any write. A program that kept taking the free space thus got the whole reserve within some dozens of deletions, without any flush.
+
+Two attempts failed:
 
 - Keeping the part for deletions was tried on a full tmpfs of 256 MiB with a reserve of 6 MiB. The flush of 1,000 deletions then failed with `No space left on device`, which restarts
   the node. Without that change it succeeded, and took 308 KiB of the reserve.
-- Releasing that part only if the flush then fits was rejected. The test's deficit exceeds the volume, but real ones are small, so the other program would still get the reserve in steps.
+- Releasing that part only if the flush then fits would still give it away in steps, one for each batch.
 
-A fix needs table files in space that the node has already allocated, which RocksDB's Java binding does not offer.
+RocksDB's event listener had been thought unusable, but only its callbacks for errors throw. A batch now keeps the part for deletions. The listener releases it as a flush begins, for that store alone, and only if the flush then fits.
+
+A program can still take that one deficit before the flush writes it, and the node then restarts. Preventing that needs table files in space that is already allocated, which RocksDB does not offer.
+
+The tests are `FlushReserveTest` and `BackgroundWorkTest.onlyAFlushThatBeginsTakesThePartOfTheReserveForDeletions`.

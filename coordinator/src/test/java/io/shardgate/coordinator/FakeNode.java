@@ -158,7 +158,8 @@ final class FakeNode extends RecordingPeer {
                 0,
                 null,
                 shardBaseIndex,
-                FormatLevels.MAX_SUPPORTED, 0));
+                FormatLevels.MAX_SUPPORTED,
+                0));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.testing.ExpectedFailure;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
@@ -24,6 +23,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -400,7 +400,9 @@ class LostDiskTest extends RecoveryFixture {
         members.forEach(Host::startProcess);
 
         scenario.runForMillis(30_000);
-        assertThat(scenario.cluster.findPrimary(0)).as("the primary after the power loss").isNotNull();
+        assertThat(scenario.cluster.findPrimary(0))
+                .as("the primary after the power loss")
+                .isNotNull();
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 

@@ -1,7 +1,5 @@
 package io.shardgate.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
@@ -15,14 +13,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A split cannot be undone, so it must not take place against a pin or without the space for its compactions. */
 class SplitAdmissionTest extends SplitFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pinPreventsAnAutomaticSplitUntilItsSwitchAndThenFails(boolean isSwitchDue) {
-        Predicate<Envelope> isSplitRequest = envelope ->
-                envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue() == isSwitchDue;
+        Predicate<Envelope> isSplitRequest =
+                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request
+                        && request.isSwitchDue() == isSwitchDue;
         Fault preparationDelay = scenario.network.holdMessages(isSplitRequest);
         scenario.cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
         scenario.runUntilSent(isSplitRequest);

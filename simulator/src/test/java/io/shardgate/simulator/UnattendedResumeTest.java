@@ -1,11 +1,9 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.admin.AdminCommand.ResumeGroups;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.ResumeGroups;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -15,6 +13,8 @@ import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two members with current disks run beside a quorum of coordinators, so their group must serve without an operator wherever that is safe. */
 class UnattendedResumeTest {

@@ -137,7 +137,7 @@ final class StatusReporter {
                 member.getContinuity().findMissingLogEnd(),
                 shardBaseIndex,
                 context.environment().getCommonFormatLevel(),
- member.getContinuity().getRetainedContinuityId());
+                member.getContinuity().getRetainedContinuityId());
     }
 
     void reportReadLoad() {

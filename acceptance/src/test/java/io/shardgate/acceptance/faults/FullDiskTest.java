@@ -10,9 +10,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +60,7 @@ class FullDiskTest {
                 assertThat(cluster.locateKey("{b}").get("group").asInt()).isZero();
 
                 checkVolumesFullOfData();
+                checkVolumesFilledDuringCompactions();
                 checkVolumesFilledByAnotherProgram();
                 checkDrainIntoSmallVolumes();
             }
@@ -68,11 +75,37 @@ class FullDiskTest {
 
         deleteKeys(nextIndex / 3);
 
-        int resumedIndex = nextIndex + nextIndex / 10;
+        waitForWritesUpTo(nextIndex + nextIndex / 10);
+    }
+
+    private void waitForWritesUpTo(int endIndex) {
         await().atMost(ClusterFixture.WAIT_TIMEOUT)
                 .ignoreException(JedisDataException.class)
-                .untilAsserted(() -> writeKeysUpTo(resumedIndex));
+                .untilAsserted(() -> writeKeysUpTo(endIndex));
         assertMembersRun();
+    }
+
+    /** A compaction that ends may free the margin again, so each write may succeed or be refused. */
+    private void checkVolumesFilledDuringCompactions() throws IOException {
+        resizeVolumes(2 * VOLUME_BYTES);
+        for (int index = firstIndex; index < nextIndex; index += 2) {
+            int rewrittenIndex = index;
+            await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                    .pollDelay(Duration.ZERO)
+                    .ignoreException(JedisDataException.class)
+                    .until(() -> jedis.set(getKey(rewrittenIndex), createValue(rewrittenIndex)) != null);
+        }
+        mountPoints.forEach(SmallVolumes::fillVolume);
+
+        try {
+            writeKeysUpTo(nextIndex + 10);
+        } catch (JedisDataException error) {
+            assertThat(error).hasMessageStartingWith("NOSPACE");
+        }
+        assertStoredValues();
+        deleteFillers();
+        waitForWritesUpTo(nextIndex + 10);
+        cluster.waitUntilHealthy();
     }
 
     private void checkVolumesFilledByAnotherProgram() {
@@ -85,8 +118,20 @@ class FullDiskTest {
                 .isOne();
         deleteKeys(10);
         fillVolumes();
-        restartMembers();
+        try (ScheduledExecutorService filler = Executors.newSingleThreadScheduledExecutor()) {
+            Future<?> filling =
+                    filler.scheduleWithFixedDelay(this::keepVolumesBelowMargin, 0, 10, TimeUnit.MILLISECONDS);
+            restartMembers();
+            assertOnlyDeletionsRun();
+            assertThat(filling).isNotDone();
+        }
+        cluster.moveShard(0, 1);
 
+        assertStoredValues();
+        assertMembersRun();
+    }
+
+    private void assertOnlyDeletionsRun() {
         try (Pipeline pipeline = jedis.pipelined()) {
             // The second deletion shares a batch with the refused write.
             var earlierReplies = List.of(pipeline.del(getKey(firstIndex++)), pipeline.del(getKey(firstIndex++)));
@@ -98,16 +143,10 @@ class FullDiskTest {
                     .allSatisfy(reply -> assertThat(reply.get()).isOne());
             assertThatThrownBy(laterReply::get).hasMessageStartingWith("NOSPACE not executed");
         }
-        cluster.moveShard(0, 1);
-
-        assertStoredValues();
-        assertMembersRun();
     }
 
     private void checkDrainIntoSmallVolumes() throws IOException {
-        for (Path mountPoint : mountPoints) {
-            Files.delete(mountPoint.resolve("filler"));
-        }
+        deleteFillers();
         resizeVolumes(VOLUME_BYTES);
         writeKeysUpTo(firstIndex + VOLUME_BYTES / VALUE_BYTES);
         cluster.waitForStatus(
@@ -116,6 +155,27 @@ class FullDiskTest {
         cluster.runCommand("group", "drain", "--group", 1).assertFailure("storage-0-0 needs", "of free disk space");
         cluster.runCommand("move", "--shard", 0, "--to-group", 0).assertFailure("of free disk space");
         assertMembersRun();
+    }
+
+    private void deleteFillers() throws IOException {
+        for (Path mountPoint : mountPoints) {
+            Files.delete(mountPoint.resolve("filler"));
+        }
+    }
+
+    /** Takes what compactions free beyond half of the margin, and so nothing that a node has released from its reserve. */
+    private void keepVolumesBelowMargin() {
+        for (Path mountPoint : mountPoints) {
+            long excessBytes =
+                    mountPoint.toFile().getUsableSpace() - mountPoint.toFile().getTotalSpace() / 20;
+            if (excessBytes > 0) {
+                try {
+                    Files.write(mountPoint.resolve("filler"), new byte[(int) excessBytes], StandardOpenOption.APPEND);
+                } catch (IOException error) {
+                    throw new UncheckedIOException(error);
+                }
+            }
+        }
     }
 
     private void resizeVolumes(int sizeBytes) {

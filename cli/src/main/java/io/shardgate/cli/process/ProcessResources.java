@@ -3,6 +3,8 @@ package io.shardgate.cli.process;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 
+import io.shardgate.cli.text.CliException;
+import io.shardgate.cli.text.Units;
 import io.shardgate.server.StorageProcessSettings;
 
 /**
@@ -20,6 +22,26 @@ public record ProcessResources(long memoryBytes, int coreCount, boolean isMemory
     static long getDefaultMemoryBytes(Role role, Machine machine) {
         long limitBytes = role == Role.STORAGE ? 4 * GIBIBYTE : GIBIBYTE;
         return Math.clamp(machine.totalMemoryBytes() / 8, 256 * MEBIBYTE, limitBytes);
+    }
+
+    /** Throws if the largest requests could make the process exceed the memory of {@code machine}, whose kernel would then kill it. */
+    static void checkPeakFits(Role role, Machine machine) {
+        // A smaller memoryBytes shrinks the caches, but not the heap limit, the JVM or the buffers of the largest
+        // request and reply.
+        long peakBytes = switch (role) {
+            case STORAGE -> GIBIBYTE;
+            case ROUTER -> 768 * MEBIBYTE;
+            case COORDINATOR -> 512 * MEBIBYTE;
+        };
+        long limitBytes = machine.totalMemoryBytes();
+        if (peakBytes > limitBytes) {
+            throw new CliException(
+                    "a %s process can use %s with any --memory, but the memory limit of this machine or container is %s"
+                            .formatted(
+                                    role.getCommandName(),
+                                    Units.formatDistinctSize(peakBytes, limitBytes),
+                                    Units.formatDistinctSize(limitBytes, peakBytes)));
+        }
     }
 
     public boolean usesLowPauseCollector() {

@@ -90,6 +90,7 @@ public abstract class ServerCommand implements Runnable {
     public final void run() {
         Logging.configureServerLog(logFile, commonOptions.logLevel);
         ProcessResources resources = resourceOptions.resolveResources(role);
+        ProcessResources.checkPeakFits(role, Machine.detectMachine());
         NativeLibraryDirectory.selectDirectory(findDataDirectory());
         ProcessSettings settings = commonOptions.createSettings(
                 nodeId,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class ResourceOptionsTest {
@@ -14,6 +16,14 @@ class ResourceOptionsTest {
         assertThat(resolveMemory("2GiB").memoryBytes()).isEqualTo(2L << 30);
         assertThatThrownBy(() -> resolveMemory("4GiB"))
                 .hasMessage("--memory is 4.0 GiB, but the memory limit of this machine or container is 2.0 GiB");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STORAGE,1024", "ROUTER,768", "COORDINATOR,512"})
+    void refusesAContainerThatTheLargestRequestsCanExceed(Role role, long peakMebibytes) {
+        ProcessResources.checkPeakFits(role, new Machine(4, peakMebibytes << 20, 0));
+        assertThatThrownBy(() -> ProcessResources.checkPeakFits(role, new Machine(4, (peakMebibytes - 1) << 20, 0)))
+                .hasMessageContainingAll(role.getCommandName(), "the memory limit of this machine or container");
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.shardgate.commands.idempotency;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.SipHash;
@@ -11,6 +9,8 @@ import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Hides and frees the stored replies of an erased hash tag. No record of that tag with a sequence below its erasure yields its reply, and

@@ -1,8 +1,8 @@
 package io.shardgate.coordinator.state;
 
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.coordinator.metadata.GroupRecord.CompleteLog;
+import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;

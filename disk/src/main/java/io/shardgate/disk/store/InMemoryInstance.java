@@ -1,14 +1,12 @@
 package io.shardgate.disk.store;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import org.rocksdb.Env;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksMemEnv;
-import org.rocksdb.SstFileManager;
 
 /** Reaches shared RocksDB objects through a temporary instance without files, where the Java API has no usable call. */
 final class InMemoryInstance {

@@ -1,14 +1,14 @@
 package io.shardgate.disk.store;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -105,7 +105,8 @@ final class RecordSplitter {
     }
 
     /** Deletes the parts of the permanent records that an erasure has replaced, or that release 0.3.0 has deleted. */
-    static void deleteOrphanedParts(RocksDB database, WriteOptions writeOptions, StoreWriter writer) throws RocksDBException {
+    static void deleteOrphanedParts(RocksDB database, WriteOptions writeOptions, StoreWriter writer)
+            throws RocksDBException {
         try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
                 RocksIterator iterator = database.newIterator(options)) {
             for (iterator.seek(RowTables.createStartKey(RowTables.PERMANENT_REQUESTS));

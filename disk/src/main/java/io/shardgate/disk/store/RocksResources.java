@@ -1,13 +1,12 @@
 package io.shardgate.disk.store;
 
-import java.util.List;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;

@@ -9,8 +9,6 @@ import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -127,7 +127,8 @@ final class StoreCompactor {
             byte[] toKey =
                     folder.foldRows(fromKey, Math.min(MAX_FOLDED_RANGE_BYTES, resources.getCompactionLimitBytes() / 4));
             if (database.getLatestSequenceNumber() != formerSequenceNumber) {
-                foldedRange = new GarbageSampler.KeyRange(fromKey, toKey == null ? RowTables.createEndKey(table) : toKey);
+                foldedRange =
+                        new GarbageSampler.KeyRange(fromKey, toKey == null ? RowTables.createEndKey(table) : toKey);
                 writer.flushRows();
                 if (!compactFoldedRange()) {
                     return false;

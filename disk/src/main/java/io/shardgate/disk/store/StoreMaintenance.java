@@ -1,6 +1,5 @@
 package io.shardgate.disk.store;
 
-import java.util.function.BooleanSupplier;
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.SpaceReserve;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** The background work that RocksDB does not start by itself. No timer runs while every store is clean. */
 final class StoreMaintenance implements AutoCloseable {

@@ -46,10 +46,13 @@ class BackgroundWorkTest extends InterceptorTestBase {
     void compactedFilesAreDeletedAfterTheClockStepsBack() throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             ShardStore store = fixture.catalog().openStore(STORE_ID);
+            // The compaction must wait for the last flush, whose thread could otherwise rename its input.
+            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            causeCompaction(store);
             // The deletion thread reads the clock after the first input file is renamed.
             interceptor.blockCalls(".sst", CallKind.RENAME);
             try {
-                causeCompaction(store);
+                fixture.catalog().adaptToSpace(AMPLE_SPACE);
                 await().during(Duration.ofSeconds(1))
                         .until(() -> listFiles(directory, ".sst").size() == 6);
                 advanceClock(fixture);

@@ -1,17 +1,12 @@
 package io.shardgate.disk.store;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksDB;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import io.shardgate.core.disk.ShardStore;
 import static io.shardgate.disk.DiskFixtures.createRandomBytes;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
@@ -20,10 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class TrimmedReplyPurgeTest {
     private static final byte[] KEY = {RowTables.PERMANENT_REQUESTS, 1};
@@ -47,7 +45,8 @@ class TrimmedReplyPurgeTest {
     /** The trim after a split deletes the sibling's permanent request records in this way, and requests no purge. */
     @Test
     void compactionRemovesEveryPartOfADeletedRequestRecord() throws IOException {
-        applyChangeAndRun(RowChange.createChange(KEY, null), store -> store.getCompactor().compactStore());
+        applyChangeAndRun(
+                RowChange.createChange(KEY, null), store -> store.getCompactor().compactStore());
 
         assertThat(listTablesWithRecord()).isEmpty();
     }
@@ -57,7 +56,8 @@ class TrimmedReplyPurgeTest {
         try (RocksResources resources = new RocksResources(CatalogFixture.MEMORY_BYTES, 1L << 40);
                 RocksDB database = RocksDB.open(
                         resources.getOpenOptions(),
-                        StoreCatalog.getPath(directory.resolve("stores"), STORE_ID, 0).toString())) {
+                        StoreCatalog.getPath(directory.resolve("stores"), STORE_ID, 0)
+                                .toString())) {
             database.delete(resources.getWriteOptions(), KEY);
             database.flush(resources.getFlushOptions());
         }
@@ -81,7 +81,8 @@ class TrimmedReplyPurgeTest {
         List<Path> matches = new ArrayList<>();
         for (Path table : listFiles(directory, ".sst")) {
             String content = Files.readString(table, ISO_8859_1);
-            if (IntStream.of(50_000, 150_000).anyMatch(offset -> content.contains(new String(RECORD, offset, 32, ISO_8859_1)))) {
+            if (IntStream.of(50_000, 150_000)
+                    .anyMatch(offset -> content.contains(new String(RECORD, offset, 32, ISO_8859_1)))) {
                 matches.add(table);
             }
         }

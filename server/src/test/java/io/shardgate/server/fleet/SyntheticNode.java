@@ -207,7 +207,8 @@ final class SyntheticNode implements StateMachine {
                 incarnation,
                 null,
                 0,
-                FormatLevels.MAX_SUPPORTED, 0);
+                FormatLevels.MAX_SUPPORTED,
+                0);
         if (elected != null) {
             elected.sendMessage(heartbeat);
         } else {

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.coordinator.Coordinator;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ResumeGroups;
@@ -10,6 +9,7 @@ import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import java.util.HashMap;
@@ -48,7 +48,8 @@ final class CompleteLogChecker implements NetworkObserver {
                 heartbeatsByIncarnation.put(heartbeat.incarnation(), heartbeat);
             }
             case Ack ack
-            when sender != null -> getHistory(sender).recordAcknowledgement(sender.diskId(), ack.term(), ack.durableIndex());
+            when sender != null ->
+                getHistory(sender).recordAcknowledgement(sender.diskId(), ack.term(), ack.durableIndex());
             case Append append
             when sender != null -> {
                 GroupHistory history = getHistory(sender);
@@ -81,7 +82,8 @@ final class CompleteLogChecker implements NetworkObserver {
             if (reply.lastIndex() < index) {
                 throw new InvariantViolation(
                         "CompleteLogHasAcknowledgedEntries",
-                        reply + " counts as complete, but its disk has acknowledged index=" + index + " in term=" + term);
+                        reply + " counts as complete, but its disk has acknowledged index=" + index + " in term="
+                                + term);
             }
         });
     }

@@ -120,7 +120,8 @@ public final class ContinuityRecorder {
         diskId = newDiskId;
         clusterId = newClusterId;
         term = newTerm;
-        // Like a blank process, this one has acknowledged no entry, and the next one reads the term from its join grant.
+        // Like a blank process, this one has acknowledged no entry, and the next one reads the term from its join
+        // grant.
         return isRetained ? () -> {} : prepareLogEndWrite(logEnd);
     }
 
