@@ -14,6 +14,7 @@ import io.shardgate.simulator.runtime.NetworkObserver;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,13 @@ final class CompleteLogChecker implements NetworkObserver {
 
     private static final class GroupHistory {
         final Map<Long, Long> commitIndexesByTerm = new HashMap<>();
-        final Map<Long, TreeMap<Long, Long>> acknowledgedIndexesByDiskAndTerm = new HashMap<>();
+        final Map<Long, NavigableMap<Long, Long>> acknowledgedIndexesByDiskAndTerm = new HashMap<>();
 
         void recordAcknowledgement(long diskId, long term, long index) {
             getAcknowledgedIndexes(diskId).merge(term, index, Math::max);
         }
 
-        TreeMap<Long, Long> getAcknowledgedIndexes(long diskId) {
+        NavigableMap<Long, Long> getAcknowledgedIndexes(long diskId) {
             return acknowledgedIndexesByDiskAndTerm.computeIfAbsent(diskId, _ -> new TreeMap<>());
         }
     }
@@ -66,12 +67,15 @@ final class CompleteLogChecker implements NetworkObserver {
                 && (request.command() instanceof RecoverGroup || request.command() instanceof ResumeGroups)) {
             // The operator's decision replaces the evidence of earlier acknowledgements.
             historiesByGroup.clear();
-        } else if (envelope.message() instanceof FenceReply reply
-                && heartbeatsByIncarnation.get(reply.incarnation()) instanceof Heartbeat heartbeat
-                && envelope.receiver().getProcess() instanceof SimulatedProcess process
-                && process.getStateMachine() instanceof Coordinator coordinator
-                && coordinator.hasCompleteLog(heartbeat)) {
-            checkLogEnd(reply, heartbeat);
+        } else if (envelope.message() instanceof FenceReply reply) {
+            Heartbeat heartbeat = heartbeatsByIncarnation.get(reply.incarnation());
+            SimulatedProcess process = envelope.receiver().getProcess();
+            if (heartbeat != null
+                    && process != null
+                    && process.getStateMachine() instanceof Coordinator coordinator
+                    && coordinator.hasCompleteLog(heartbeat)) {
+                checkLogEnd(reply, heartbeat);
+            }
         }
     }
 
