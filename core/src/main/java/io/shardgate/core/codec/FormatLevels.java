@@ -34,6 +34,9 @@ public final class FormatLevels {
     /** The first level at which the proof of a complete log outlasts a start on an old disk. An earlier release would apply it to that disk. */
     public static final int RETAINED_CONTINUITY = 5;
 
+    /** The first level at which a metadata write waits for a majority of the coordinators. An earlier release would tell none. */
+    public static final int WRITE_WITNESSES = 5;
+
     /** The first level at which every term that may replace entries skips their sequences. */
     public static final int UNIQUE_SEQUENCES = 4;
     /** The first level with key locks, intents and decisions. */
