@@ -2,10 +2,11 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.testing.ExpectedFailure;
-import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FullFollowerReadTest {
@@ -13,11 +14,10 @@ class FullFollowerReadTest {
 
     private final Scenario scenario = new Scenario(1, 1);
 
-    @Test
-    @ExpectedFailure("a fresh read of a key that both running members have")
-    void idleKeyIsReadAfterThePrimaryExitsDuringAWriteOfAnotherKey() {
+    /** The new primary has the last write, cannot commit, and does not know that the write was acknowledged. */
+    @BeforeEach
+    void failOverBesideFullFollower() {
         StorageHost primary = scenario.getPrimary(0);
-        StorageHost follower = scenario.getSyncFollower(0);
         StorageHost fullFollower = scenario.getAsyncFollower(0);
         assertThat(scenario.runCommand("SET", "idle", "sword")).hasToString("OK");
         scenario.runForMillis(1_000);
@@ -29,14 +29,28 @@ class FullFollowerReadTest {
                     .hasToString("OK");
         }
         scenario.runForMillis(1_000);
-        long lastIndex = follower.getStatus().lastIndex();
-        RouterConnection.sendSingleCommand(
-                scenario.cluster.getRouters().getLast(), List.of("SET", "busy", "1"), _ -> {});
-        scenario.runUntil(() -> follower.getStatus().lastIndex() > lastIndex);
+        long commitIndex = primary.getStatus().commitIndex();
+        scenario.network.dropMessages(Scenario.hasSender(primary)
+                .and(envelope -> envelope.message() instanceof Append append && append.commitIndex() > commitIndex));
+        assertThat(scenario.runCommand("SET", "busy", "1")).hasToString("OK");
 
         primary.killProcess();
         scenario.runForMillis(20_000);
+    }
 
+    @Test
+    void newSessionThatReadsAnIdleKeyDoesNotMissTheLastWrite() {
+        Reply firstReply = scenario.runCommand("SESSION", "NEW", "GET", "idle");
+        String token = firstReply.isError() ? "NEW" : firstReply.getElement(0).getText();
+
+        Reply reply = scenario.runCommand("SESSION", token, "GET", "busy");
+
+        assertThat((reply.isError() ? reply : reply.getElement(1)).toString()).matches("1|.*CLUSTERDOWN.*");
+    }
+
+    @Test
+    @ExpectedFailure("a fresh read of a key that both running members have")
+    void idleKeyIsReadAfterThePrimaryExitsDuringAWriteOfAnotherKey() {
         assertThat(scenario.runCommand("GET", "idle"))
                 .as("a fresh read of a key that both running members have")
                 .hasToString("sword");

@@ -6,15 +6,16 @@ import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.file.ContinuityDirectory;
 import io.shardgate.core.file.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberContinuityTest extends EnsembleTestBase {
     @ParameterizedTest
@@ -44,20 +45,42 @@ class MemberContinuityTest extends EnsembleTestBase {
         assertThat(awaitElected(1).metadataEpoch == former.metadataEpoch).isEqualTo(isContinued);
     }
 
-    @Test
-    void returnToAFormerDirectoryStartsANewEpoch() throws Exception {
-        ZooKeeperSettings settings = startMember(0, 1, null, null).settings;
+    /** A process on another host cannot delete the record that it outdates, so the operator must. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnToAFormerDirectoryStartsANewEpoch(boolean isOnOtherHost) throws Exception {
+        ZooKeeperSettings settings = startOnHost("first").settings;
         storeFormatLevel(settings, FormatLevels.COORDINATOR_CONTINUITY);
         writeEntries(1, Map.of("key", "value"));
         TestCandidate former = awaitElected(1);
         stopCandidate(former);
-        TestCandidate moved = startMember(0, 1, null, null);
+        TestCandidate moved = startOnHost(isOnOtherHost ? "second" : "first");
         writeEntries(1, Map.of("key", "later value"));
         stopCandidate(moved);
+        if (isOnOtherHost) {
+            for (Path record :
+                    DurableFiles.listDirectory(settings.continuityDirectory().path())) {
+                Files.delete(record);
+            }
+        }
 
         startCandidate(settings);
 
         assertThat(awaitElected(1).metadataEpoch).isNotEqualTo(former.metadataEpoch);
+    }
+
+    private TestCandidate startOnHost(String hostName) {
+        ZooKeeperSettings defaults = createSettings(0, 1, null, null, null);
+        return startCandidate(new ZooKeeperSettings(
+                defaults.dataDirectory(),
+                defaults.listenHost(),
+                defaults.listenPort(),
+                defaults.advertisedAddress(),
+                defaults.coordinatorAddresses(),
+                null,
+                null,
+                null,
+                new ContinuityDirectory(defaults.dataDirectory().resolveSibling(hostName))));
     }
 
     private void storeFormatLevel(ZooKeeperSettings settings, int formatLevel) throws Exception {
