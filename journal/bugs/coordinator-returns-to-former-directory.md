@@ -13,4 +13,7 @@ which the lookup by path had detected. Renaming the record of 0.3.0 was rejected
 
 **Cost.** A coordinator's first start with this release, and its first after a rollback, counts as a reboot.
 
+**Across hosts.** A coordinator that moves to another host and returns to its former directory still continues the old epoch, as a variant of the test showed. It cannot reach the former host's record, and
+that host has the state of a pause. This is the limit of a [restored record](restarts-that-look-like-restores.md): the operator must delete the records on a host that a process has left, which the test covers.
+
 **Tests.** `MemberContinuityTest.returnToAFormerDirectoryStartsANewEpoch`, `ContinuityDirectoryTest.coordinatorDeletesTheRecordsThatItOutdates` and `coordinatorSharesNoProofWithThePreviousRelease`.

@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -88,13 +87,7 @@ class FullDiskTest {
     /** A compaction that ends may free the margin again, so each write may succeed or be refused. */
     private void checkVolumesFilledDuringCompactions() throws IOException {
         resizeVolumes(2 * VOLUME_BYTES);
-        for (int index = firstIndex; index < nextIndex; index += 2) {
-            int rewrittenIndex = index;
-            await().atMost(ClusterFixture.WAIT_TIMEOUT)
-                    .pollDelay(Duration.ZERO)
-                    .ignoreException(JedisDataException.class)
-                    .until(() -> jedis.set(getKey(rewrittenIndex), createValue(rewrittenIndex)) != null);
-        }
+        waitForWritesUpTo(nextIndex + VOLUME_BYTES / 8 / VALUE_BYTES);
         mountPoints.forEach(SmallVolumes::fillVolume);
 
         try {

@@ -1,8 +1,10 @@
 package io.shardgate.disk.store;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.Options;
@@ -16,6 +18,9 @@ import org.rocksdb.Status;
  * once, and keeps picking that compaction while it is postponed, so its input would never shrink.
  */
 final class LevelZeroCompactor {
+    /** A smaller file has one block, which cannot be split. */
+    private static final long MIN_SPLIT_FILE_BYTES = 6 << 10;
+
     private LevelZeroCompactor() {}
 
     /** Compacts one file into the next level. Returns false if the remaining input fits, or if the step cannot run now. */
@@ -34,10 +39,42 @@ final class LevelZeroCompactor {
                 (isBaseOversized ? baseLevel : levelZero).files(),
                 Comparator.comparingLong(SstFileMetaData::largestSeqno));
         int outputLevel = baseLevel.level() + (isBaseOversized ? 1 : 0);
+        return compactFile(database, resources, oldestFile, outputLevel, storeOptions.targetFileSizeBase());
+    }
+
+    /**
+     * Splits each file whose compaction into the next level exceeds the limit. Unlike RocksDB's own compactions, {@link #compactNextFile} does not
+     * bound the overlap of its output with the level below.
+     */
+    static void splitWideFiles(RocksDB database, RocksResources resources) throws RocksDBException {
+        List<LevelMetaData> levels = database.getColumnFamilyMetaData().levels();
+        for (int level = 1; level < levels.size() - 1; level++) {
+            if (levels.get(level).size() + levels.get(level + 1).size() <= resources.getCompactionLimitBytes()) {
+                continue;
+            }
+            List<SstFileMetaData> lowerFiles = levels.get(level + 1).files();
+            for (SstFileMetaData file : levels.get(level).files()) {
+                LongSummaryStatistics overlap = lowerFiles.stream()
+                        .filter(lower -> Arrays.compareUnsigned(lower.smallestKey(), file.largestKey()) <= 0
+                                && Arrays.compareUnsigned(file.smallestKey(), lower.largestKey()) <= 0)
+                        .mapToLong(SstFileMetaData::size)
+                        .summaryStatistics();
+                if (overlap.getCount() > 2
+                        && file.size() > MIN_SPLIT_FILE_BYTES
+                        && file.size() + overlap.getSum() > resources.getCompactionLimitBytes()) {
+                    boolean _ = compactFile(database, resources, file, level, file.size() / overlap.getCount());
+                }
+            }
+        }
+    }
+
+    private static boolean compactFile(
+            RocksDB database, RocksResources resources, SstFileMetaData file, int outputLevel, long outputFileBytes)
+            throws RocksDBException {
         try (CompactionOptions options = new CompactionOptions()
-                .setCompression(storeOptions.compressionType())
-                .setOutputFileSizeLimit(storeOptions.targetFileSizeBase())) {
-            database.compactFiles(options, List.of(oldestFile.fileName()), outputLevel, 0, null);
+                .setCompression(resources.getOpenOptions().compressionType())
+                .setOutputFileSizeLimit(outputFileBytes)) {
+            database.compactFiles(options, List.of(file.fileName()), outputLevel, 0, null);
             return true;
         } catch (RocksDBException e) {
             // The last two codes mean that a concurrent compaction holds an input file, or has deleted it.

@@ -147,7 +147,7 @@ final class StoreCompactor {
         return foldedRange == null;
     }
 
-    /** Compacts single files until the rest of level 0 fits into one compaction. */
+    /** Compacts single files until the rest of level 0 fits into one compaction, and so does each other file. */
     void shrinkLevelZero() {
         calls.runBackgroundOperation(() -> {
             manualCompactionCount.incrementAndGet();
@@ -155,6 +155,7 @@ final class StoreCompactor {
                 while (!calls.getGuard().isClosed() && LevelZeroCompactor.compactNextFile(database, resources)) {
                     sizes.updateSizes();
                 }
+                LevelZeroCompactor.splitWideFiles(database, resources);
             } finally {
                 manualCompactionCount.decrementAndGet();
             }

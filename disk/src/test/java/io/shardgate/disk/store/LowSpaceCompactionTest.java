@@ -20,12 +20,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.CompactionOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** Deletions must free space although little of it is left for their compactions. */
 class LowSpaceCompactionTest {
     private static final int ROW_COUNT = 2_000;
+    private static final long VOLUME_BYTES = 64 << 20;
+
+    /** The reserve of that volume has 4 MiB. A pass releases half of it, and compactions may take two thirds of that. */
+    private static final long LIMIT_BYTES = (2 << 20) / 3 * 2;
 
     @TempDir
     Path directory;
@@ -59,35 +64,71 @@ class LowSpaceCompactionTest {
         }
     }
 
-    /** The reserve of this volume has 4 MiB. A pass releases half of it, and compactions may take two thirds of that. */
     @Test
     void everyStepOfACompactionFitsIntoTheReleasedReserve() throws IOException, RocksDBException {
-        try (RocksResources resources = new RocksResources(CatalogFixture.MEMORY_BYTES, 64 << 20);
-                RocksDB database = RocksDB.open(resources.getCreateOptions(), directory.toString())) {
-            for (int index = 0; index < ROW_COUNT; index++) {
-                database.put(resources.getWriteOptions(), createKey(index), createRandomBytes(index, 8_000));
-            }
-            // The size of a flushed file depends on the timing, and the first ones move to the last level unchanged.
-            try (CompactRangeOptions options =
-                    new CompactRangeOptions().setBottommostLevelCompaction(BottommostLevelCompaction.kForce)) {
-                database.compactRange(database.getDefaultColumnFamily(), null, null, options);
-            }
+        try (RocksResources resources = new RocksResources(CatalogFixture.MEMORY_BYTES, VOLUME_BYTES);
+                RocksDB database = openFilledDatabase(resources)) {
             long fullBytes = database.getLongProperty("rocksdb.live-sst-files-size");
             for (int index = 0; index < ROW_COUNT; index += 4) {
                 database.delete(resources.getWriteOptions(), createKey(index));
             }
 
-            // A step also waits for the deletion of the previous one's input.
-            await().atMost(Duration.ofMinutes(1))
-                    .pollInterval(Duration.ofMillis(20))
-                    .ignoreException(RocksDBException.class)
-                    .untilAsserted(() -> {
-                        resources.setCompactionLimit((2 << 20) / 3 * 2);
-                        database.compactRange();
-                    });
+            compactWithinLimit(database, resources);
 
             assertThat(database.getLongProperty("rocksdb.live-sst-files-size")).isLessThan(fullBytes * 8 / 10);
         }
+    }
+
+    /** The compaction of a single file, as for a backlog, leaves one file that overlaps the whole last level. */
+    @Test
+    void fileThatOverlapsTooMuchIsSplit() throws IOException, RocksDBException {
+        try (RocksResources resources = new RocksResources(CatalogFixture.MEMORY_BYTES, VOLUME_BYTES);
+                RocksDB database = openFilledDatabase(resources);
+                CompactionOptions options = new CompactionOptions()) {
+            putRows(database, resources, 50);
+            database.flush(resources.getFlushOptions());
+            String fileName = database.getColumnFamilyMetaData()
+                    .levels()
+                    .getFirst()
+                    .files()
+                    .getFirst()
+                    .fileName();
+            database.compactFiles(options, List.of(fileName), 5, 0, null);
+            resources.setCompactionLimit(LIMIT_BYTES);
+
+            LevelZeroCompactor.splitWideFiles(database, resources);
+
+            compactWithinLimit(database, resources);
+            assertThat(database.getProperty("rocksdb.num-files-at-level5")).isEqualTo("0");
+        }
+    }
+
+    private RocksDB openFilledDatabase(RocksResources resources) throws RocksDBException {
+        RocksDB database = RocksDB.open(resources.getCreateOptions(), directory.toString());
+        putRows(database, resources, 1);
+        // The size of a flushed file depends on the timing, and the first ones move to the last level unchanged.
+        try (CompactRangeOptions options =
+                new CompactRangeOptions().setBottommostLevelCompaction(BottommostLevelCompaction.kForce)) {
+            database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+        }
+        return database;
+    }
+
+    private static void putRows(RocksDB database, RocksResources resources, int indexStep) throws RocksDBException {
+        for (int index = 0; index < ROW_COUNT; index += indexStep) {
+            database.put(resources.getWriteOptions(), createKey(index), createRandomBytes(index, 8_000));
+        }
+    }
+
+    /** A step also waits for the deletion of the previous one's input. */
+    private static void compactWithinLimit(RocksDB database, RocksResources resources) {
+        await().atMost(Duration.ofMinutes(1))
+                .pollInterval(Duration.ofMillis(20))
+                .ignoreException(RocksDBException.class)
+                .untilAsserted(() -> {
+                    resources.setCompactionLimit(LIMIT_BYTES);
+                    database.compactRange();
+                });
     }
 
     private static Field createField(String name, int seed) {
