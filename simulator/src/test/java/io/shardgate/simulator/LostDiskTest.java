@@ -23,6 +23,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -382,12 +383,26 @@ class LostDiskTest extends RecoveryFixture {
     /** A member with a damaged log quarantines every file, which leaves an empty disk. */
     @Test
     void groupResumesAfterAPowerLossThatRevealsADamagedFile() {
-        scenario.cluster.setRecordLifetime(RecordLifetime.PERMANENT);
+        assertGroupResumesAfterPowerLossAndDamage(RecordLifetime.PERMANENT);
+    }
+
+    @Test
+    @ExpectedFailure("the primary after the power loss")
+    void groupWithoutPermanentRecordsResumesAfterAPowerLossThatRevealsADamagedFile() {
+        assertGroupResumesAfterPowerLossAndDamage(RecordLifetime.BOOT);
+    }
+
+    private void assertGroupResumesAfterPowerLossAndDamage(RecordLifetime lifetime) {
+        scenario.cluster.setRecordLifetime(lifetime);
         scenario.submitDeposit();
         members.forEach(Host::cutPower);
         asyncFollower.replaceImage(new DiskImage());
         members.forEach(Host::startProcess);
 
+        scenario.runForMillis(30_000);
+        assertThat(scenario.cluster.findPrimary(0))
+                .as("the primary after the power loss")
+                .isNotNull();
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 

@@ -3,10 +3,10 @@ package io.shardgate.disk.store;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -46,6 +46,7 @@ final class RocksResources implements AutoCloseable {
     private final long memtableBudgetBytes;
     private final RateLimiter rateLimiter;
     private final SstFileManager fileManager;
+    private final RocksEventListener eventListener;
     private final BackgroundRates rates;
     private final Options openOptions;
     private final Options createOptions;
@@ -55,7 +56,7 @@ final class RocksResources implements AutoCloseable {
     private volatile Runnable errorListener = () -> {};
     private volatile long compactionLimitBytes = UNREACHABLE_BYTES;
 
-    /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 10 GB. */
+    /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 17 GB. */
     RocksResources(long memoryBytes, long volumeBytes) throws IOException {
         NativeLibrary.loadLibrary();
         this.memoryBytes = memoryBytes;
@@ -73,6 +74,8 @@ final class RocksResources implements AutoCloseable {
         openOptions = createReadOptions(cache, logger);
         configureWrites(openOptions, cache, memoryBytes);
         limitCompactionSizes(openOptions, volumeBytes);
+        eventListener = registerReference(new RocksEventListener());
+        openOptions.setListeners(List.of(eventListener));
         try {
             // No logger: this JNI constructor casts its handle to the wrong base class, and the JVM crashes.
             // The ratio is high because RocksDB deletes without any limit while the trash exceeds it.
@@ -110,12 +113,8 @@ final class RocksResources implements AutoCloseable {
         return rates;
     }
 
-    /**
-     * Names a permanent directory on the volume, before any store is opened. After ENOSPC in a compaction, RocksDB resumes that
-     * store's compactions once it finds free space there.
-     */
-    void setVolumeDirectory(Path directory) throws IOException {
-        InMemoryInstance.registerDirectory(fileManager, directory);
+    RocksEventListener getEventListener() {
+        return eventListener;
     }
 
     /**
@@ -134,7 +133,7 @@ final class RocksResources implements AutoCloseable {
 
     /**
      * {@code listener} runs on RocksDB's threads after any instance has logged an error, such as a failed compaction.
-     * RocksDB's own event listener is not usable: its Java binding throws on the failed flush of a store without a WAL.
+     * The event listener cannot report that: its Java binding throws on the failed flush of a store without a WAL.
      */
     void setErrorListener(Runnable listener) {
         errorListener = listener;
@@ -250,13 +249,17 @@ final class RocksResources implements AutoCloseable {
                 .setMaxBgErrorResumeCount(0);
     }
 
-    /** Makes one compaction fit into the tenth of the volume that growing writes leave free. */
+    /** Makes one compaction fit into a quarter of the reserve, because deletions and other programs may have taken all other space. */
     private static void limitCompactionSizes(Options options, long volumeBytes) {
         long stepBytes = Math.max(volumeBytes / 128, 512 << 10);
         options.setWriteBufferSize(Math.min(options.writeBufferSize(), stepBytes))
                 .setMaxBytesForLevelBase(Math.min(options.maxBytesForLevelBase(), 2 * stepBytes))
                 .setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 2));
-        options.setMaxCompactionBytes(Math.min(25 * options.targetFileSizeBase(), 4 * stepBytes));
+        options.setMaxCompactionBytes(Math.min(25 * options.targetFileSizeBase(), stepBytes / 2 * 3));
+        if (stepBytes <= 4 * options.targetFileSizeBase()) {
+            // A compaction takes whole files of the last level, which is usually the third.
+            options.setTargetFileSizeMultiplier(1);
+        }
     }
 
     private <T extends AbstractNativeReference> T registerReference(T reference) {
