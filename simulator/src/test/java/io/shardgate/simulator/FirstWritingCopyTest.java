@@ -10,6 +10,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,21 @@ class FirstWritingCopyTest extends BackupFixture {
         assertThat(listSuspectReasons(archive, lastCopyPoint)).isNotEmpty();
         assertThat(archive.listPoints().getLast().isConsistent()).isTrue();
         assertThat(listSuspectReasons(archive, archive.listPoints().getLast())).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("the reasons against the copy's last point")
+    void pointsOfTheCopyAreSuspectBeforeTheOriginalRunsAgain() throws IOException {
+        cluster.runCommand(START, AdminResult.Done.class);
+        runForSeconds(3);
+        ClusterArchive archive =
+                new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
+
+        runFromFiles(takeBackup(), "copy");
+
+        assertThat(listSuspectReasons(archive, archive.listPoints().getLast()))
+                .as("the reasons against the copy's last point")
+                .isNotEmpty();
     }
 
     @Test

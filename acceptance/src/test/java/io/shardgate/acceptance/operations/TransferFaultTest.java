@@ -6,11 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -415,6 +417,23 @@ class TransferFaultTest {
         }
 
         assertThat(isAclSaved).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("the write on a promoted replica")
+    void followFailsOrTheSourcesReplicaRefusesWritesAfterAFailover() throws IOException {
+        try (ValkeyServer replica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            source.configSet("min-replicas-to-write", "1000");
+            CommandResult result = runTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow");
+            replica.getClient().replicaofNoOne();
+
+            Throwable refusal = catchThrowable(() -> replica.getClient().set("sword", "1"));
+
+            assertThat(result.exitCode() != 0 || refusal != null)
+                    .as("the write on a promoted replica is refused, or the import has failed")
+                    .isTrue();
+        }
     }
 
     @Test
