@@ -10,3 +10,7 @@ The log does not show which of three timing limits did it, so all are gone or wi
 - The election waited 1 s for the answers. It now waits up to 10 s, and only while the quorum is undecided.
 
 The cost: if one coordinator has rebooted and another is dead, an election can take 10 s longer.
+
+From format level 5, an election [waits without a limit](../metadata-epoch.md#witnesses-of-each-write) unless another coordinator has also lost its record.
+
+**Tests.** `MemberReportsTest`, `MetadataEpochTest.answerOfASlowMemberContinuesTheEpoch` and `WitnessedSessionTest`.
