@@ -8,8 +8,12 @@
 
 **Failed attempt.** Requiring three listed disks closed the loss, but every power loss during a rebuild then needed an operator: 16 cases of `ReplacementFaultMatrixTest` failed.
 
-**Fix.** The metadata notes the disk of each blank process. The third report must be from the listed disk or from that one, and a blank one must know no later term or log end. A disk that is
+**Fix.** The metadata notes the disk of each blank process. The third report must be from the listed disk or from that one, and a blank one must know no later term. A disk that is
 lost afterwards has another ID.
+
+**Regression.** At first the blank disk's log end also had to be behind. An independent model tester cut the power under load, which left the last batch only on that disk, and the group waited.
+The condition protected nothing. A disk that still calls itself blank has answered no fence as a member, so it can have counted only in a term whose other current log does not exclude it, and
+no log is then appointed unless it is complete (`UnattendedResumeTest.powerLossInARebuildLeavesTheLastBatchOnlyOnTheBlankDisk`).
 
 **Cost.** In a new epoch, a member that has lost its disk counts as down until the group is confirmed. That is affordable only because [one zone's fault begins no epoch](zone-crash-begins-an-epoch.md).
 

@@ -9,7 +9,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
-import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
@@ -49,7 +48,6 @@ class HostSnapshotTest {
         assertLastWriteIsNotLost();
     }
 
-    /** A disk that is kept has not yet stored the member list that names it, so it still calls itself blank. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void snapshotsFromARebuildLoseNoWrite(boolean isRebuiltDiskLost) {
@@ -70,19 +68,10 @@ class HostSnapshotTest {
         scenario.runForMillis(3_000);
         Runnable restore = takeSnapshots(primary);
         Fault partition = isolateHost(follower);
-        DiskImage blankImage = otherFollower.getImage().createCopy();
         delay.endFault();
         writeValue("last");
 
-        restartAllExcept(
-                follower,
-                () -> {
-                    restore.run();
-                    if (!isRebuiltDiskLost) {
-                        StateFileEditor.copyStateFile(blankImage, otherFollower.getImage(), "member");
-                    }
-                },
-                isRebuiltDiskLost);
+        restartAllExcept(follower, restore, isRebuiltDiskLost);
         partition.endFault();
 
         assertLastWriteIsNotLost();

@@ -2,10 +2,12 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
@@ -81,6 +83,31 @@ class UnattendedResumeTest {
         rebooted.forEach(Host::cutPower);
 
         startBeforeElection(rebooted);
+
+        assertGroupServes();
+    }
+
+    @Test
+    void powerLossInARebuildLeavesTheLastBatchOnlyOnTheBlankDisk() {
+        Fault listingDelay =
+                scenario.network.dropMessages(envelope -> envelope.sender().equals(otherFollower)
+                        && envelope.message() instanceof Heartbeat status
+                        && status.isVerified());
+        otherFollower.replaceImage(new DiskImage());
+        otherFollower.startProcess();
+        scenario.runForMillis(500);
+        assertThat(otherFollower.getStatus().isBlank()).isTrue();
+        DiskImage imageBeforeBatch = primary.getImage().createCopy();
+        long lastIndex = primary.getStatus().lastIndex();
+        Fault batchLoss =
+                scenario.network.dropMessages(Scenario.hasEntryAfter(lastIndex).and(Scenario.hasReceiver(follower)));
+        scenario.probeWrite(primary, 1, primary.getStatus().term());
+        scenario.runUntil(() -> otherFollower.getStatus().durableIndex() > lastIndex);
+
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        primary.replaceImage(imageBeforeBatch);
+        List.of(listingDelay, batchLoss).forEach(Fault::endFault);
+        startBeforeElection(scenario.cluster.getHosts());
 
         assertGroupServes();
     }

@@ -40,7 +40,7 @@ public final class GroupConfirmation {
         List<Heartbeat> reports = listReportsOfListedDisks();
         if (group.isRecovering()) {
             storeConfirmation(new LogPosition(group.getAllocatedTerm(), 0));
-        } else if (reports.size() == 3 || (reports.size() == 2 && hasRebuildingDiskBehind(reports))) {
+        } else if (reports.size() == 3 || (reports.size() == 2 && hasRebuildingDisk())) {
             // Both disks of the last term have reported, so one old disk cannot conceal it.
             confirmReports(reports);
         } else if (reports.size() == 2 && reports.stream().allMatch(this::isJoined)) {
@@ -68,16 +68,15 @@ public final class GroupConfirmation {
     }
 
     /**
-     * Returns whether the third position reports from the disk on which the metadata has seen its rebuild, and knows nothing that {@code reports}
-     * lack. Any other unlisted disk may have replaced the only one that shows a later term.
+     * Returns whether the third position reports from the disk on which the metadata has seen its rebuild, and has taken part in no later term.
+     * Any other unlisted disk may have replaced the only one that shows such a term. A power loss can leave the last batch only on this disk.
      */
-    private boolean hasRebuildingDiskBehind(List<Heartbeat> reports) {
+    private boolean hasRebuildingDisk() {
         return listReports()
                 .anyMatch(third -> !hasListedDisk(third)
                         && isRebuildingDisk(third)
-                        && third.term() <= group.getAllocatedTerm()
-                        && reports.stream()
-                                .anyMatch(report -> getDurableLogEnd(report).compareTo(getDurableLogEnd(third)) >= 0));
+                        && third.isBlank()
+                        && third.term() <= group.getAllocatedTerm());
     }
 
     /** An empty disk has no ID until its first join, so any disk passes for a position that waits for that join. */

@@ -254,10 +254,13 @@ final class BlockedGroups implements NetworkObserver {
                 .map(StorageHost::getStatus)
                 .filter(Heartbeat::hasJoined)
                 .toList();
+        long lastTerm = joinedStatuses.stream().mapToLong(Heartbeat::term).max().orElse(0);
         return group.membership().hasMember(missingHost.getNodeId())
                 && (confirmation == null
                         || confirmation.metadataEpoch() != cluster.getMetadata().getEpochId())
-                && (joinedStatuses.size() < 2 || joinedStatuses.stream().noneMatch(Heartbeat::isServing));
+                && (joinedStatuses.size() < 2
+                        || joinedStatuses.stream()
+                                .noneMatch(status -> status.isServing() && status.term() == lastTerm));
     }
 
     private GroupRecord readGroup(int groupId) {

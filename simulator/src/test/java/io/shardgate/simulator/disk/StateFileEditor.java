@@ -13,11 +13,4 @@ public final class StateFileEditor {
     public static void deleteStateFile(DiskImage image, String name) {
         image.stateFiles.remove(name);
     }
-
-    public static void copyStateFile(DiskImage source, DiskImage target, String name) {
-        updateStateFile(source, name, content -> {
-            updateStateFile(target, name, _ -> content);
-            return content;
-        });
-    }
 }
