@@ -13,7 +13,7 @@ fresh reads of such shards, after the usual confirmation of its term by a follow
 acknowledged: it may neither omit it, nor show what a later primary could drop.
 
 A check by key alone is unsafe. The reply would give a new session an entry below the inherited write, and that session's next read, of the written key, would miss an acknowledged write (P5). The node cannot tell a
-plain read from a session's first one. Marking the reply as a duplicate, which creates no entry, does not work: a router ignores that mark for a read, and a read-only trade drops it. A fix needs a new mark that every router path honors.
+plain read from a session's first one. Marking the reply as a duplicate, which creates no entry, does not work: a router ignores that mark for a read, and a read-only trade drops it. A fix needs a new mark that every router path honors, and the router declares an outage for the whole shard.
 `FullFollowerReadTest` has the expected failure, and the session that such a fix must not break.
 
 **Cost.** Reads that cannot be answered are refused after 1 s instead of 3 s, and the router retries them.

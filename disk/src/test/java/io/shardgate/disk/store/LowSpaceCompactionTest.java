@@ -49,12 +49,16 @@ class LowSpaceCompactionTest {
             changeRows(store, RowChange.Kind.APPEND, _ -> List.of(Field.createDeletion(encodeText("deleted"))));
             fixture.catalog().getResources().setCompactionLimit(0);
 
+            compactor.foldAndCompactRows();
+            long firstPassBytes = store.getSizeBytes();
             for (int passIndex = 0; passIndex < 5; passIndex++) {
                 assertThat(compactor.flushAndEstimateGarbage().hasDeletedFields())
                         .isTrue();
                 compactor.foldAndCompactRows();
             }
-            assertThat(store.getSizeBytes()).as("the size after failed passes").isLessThan(fullBytes + (400 << 10));
+            assertThat(store.getSizeBytes())
+                    .as("the size after further failed passes")
+                    .isEqualTo(firstPassBytes);
 
             fixture.catalog().getResources().setCompactionLimit(1L << 40);
             assertThat(compactor.flushAndEstimateGarbage().hasDeletedFields()).isTrue();
