@@ -87,6 +87,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A close for memory made ioredis run `EXEC` without its `WATCH`](evicted-watch-loses-update.md)
 - [The waiting writes of paused clients stopped all large commands](paused-writers-hold-memory.md)
 - [The unread replies of paused clients stopped all large commands](channel-buffers-keep-overdraft.md)
+- [A burst of reads waited for a down group although the reserve was free](waiters-miss-the-reserve.md)
 - [An unlock ran behind a transaction whose save was evicted](unlock-behind-evicted-transaction.md)
 - [Writes with large replies closed their connection again and again](large-replies-close-connection.md)
 - [Unread replies ended a router](unread-replies-end-router.md)
@@ -253,6 +254,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 - [A delayed proposal replaced an accepted pool](delayed-pool-proposal.md)
 - [Each pipelined command waited for its own refresh of the pools](repeated-pool-refresh.md)
+- [A cut-off router never answered a command for an unknown pool](unknown-pool-on-a-cut-off-router.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
 - [A split used the margin of free space, and ignored a pin](split-admission.md)
 - [Empty coordinators never learned a split whose group was removed](split-of-a-removed-group.md)

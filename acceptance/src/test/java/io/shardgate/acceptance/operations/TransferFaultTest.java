@@ -6,11 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -380,12 +382,8 @@ class TransferFaultTest {
         try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> {
             if (arguments.contains("SETUSER") && isAclReadOnly.get()) {
                 return "-NOPERM this user has no permissions\r\n";
-            } else if (!arguments.getFirst().equals("INFO")) {
-                return null;
             }
-            String info = source.info(arguments.size() == 1 ? "default" : arguments.getLast())
-                    .replaceFirst("redis_version:.*", "redis_version:6.2.6");
-            return "$" + info.length() + "\r\n" + info + "\r\n";
+            return answerInfoAsRedis6(arguments);
         })) {
             runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
                     .assertFailure("scripts of user=default can still write");
@@ -397,6 +395,45 @@ class TransferFaultTest {
         assertThat(jedis.get("gold")).isEqualTo("1");
         valkey.restartProcess();
         assertThatThrownBy(() -> valkey.getClient().eval("return 1")).hasMessageStartingWith("NOPERM");
+    }
+
+    @Test
+    void followOfRedis6SavesItsAclFileWithoutAConfigurationFile() throws IOException {
+        source.configSet("min-replicas-to-write", "1000");
+        AtomicBoolean isAclSaved = new AtomicBoolean();
+        try (CommandProxy proxy = new CommandProxy(valkey::getPort, arguments -> switch (String.join(" ", arguments)) {
+            case "CONFIG GET aclfile" -> "*2\r\n$7\r\naclfile\r\n$5\r\nusers\r\n";
+            case "CONFIG REWRITE" -> "-ERR The server is running without a config file\r\n";
+            case "ACL SAVE" -> {
+                isAclSaved.set(true);
+                yield "+OK\r\n";
+            }
+            default -> answerInfoAsRedis6(arguments);
+        })) {
+            assertThat(runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
+                            .assertSuccess()
+                            .stderr())
+                    .contains("only until it restarts");
+        }
+
+        assertThat(isAclSaved).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("the write on a promoted replica")
+    void followFailsOrTheSourcesReplicaRefusesWritesAfterAFailover() throws IOException {
+        try (ValkeyServer replica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            source.configSet("min-replicas-to-write", "1000");
+            CommandResult result = runTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow");
+            replica.getClient().replicaofNoOne();
+
+            Throwable refusal = catchThrowable(() -> replica.getClient().set("sword", "1"));
+
+            assertThat(result.exitCode() != 0 || refusal != null)
+                    .as("the write on a promoted replica is refused, or the import has failed")
+                    .isTrue();
+        }
     }
 
     @Test
@@ -446,6 +483,15 @@ class TransferFaultTest {
             }
             return null;
         });
+    }
+
+    private String answerInfoAsRedis6(List<String> arguments) {
+        if (!arguments.getFirst().equals("INFO")) {
+            return null;
+        }
+        String info = source.info(arguments.size() == 1 ? "default" : arguments.getLast())
+                .replaceFirst("redis_version:.*", "redis_version:6.2.6");
+        return "$" + info.length() + "\r\n" + info + "\r\n";
     }
 
     private String readRunId() {
