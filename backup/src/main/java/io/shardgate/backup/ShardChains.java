@@ -3,6 +3,7 @@ package io.shardgate.backup;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.message.BackupMessage.ShardCut;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.BackupMessage.UploadedRange;
 import io.shardgate.protocol.ShardIds;
 import java.util.ArrayList;
@@ -69,7 +70,11 @@ public final class ShardChains {
                 pendingRanges
                         .getOrDefault(ancestorId, List.of())
                         .forEach(range -> addRange(new UploadedRange(
-                                shardId, range.previousSequence(), range.lastSequence(), range.byteCount())));
+                                shardId,
+                                range.previousSequence(),
+                                range.lastSequence(),
+                                range.byteCount(),
+                                range.erasureSequence())));
             }
         }
         shardIds.forEach(shardId -> ShardIds.streamPath(shardId).skip(1).forEach(pendingRanges::remove));
@@ -107,15 +112,28 @@ public final class ShardChains {
         chains.computeIfPresent(cut.shardId(), (_, advanced) -> advanced.applyDifference(cut.differenceIndex()));
     }
 
+    /** Marks the checkpoints that precede {@code difference} as suspect, also if its shard has since moved or was split. */
+    public void applyDifference(StoreDifference difference) {
+        chains.replaceAll((shardId, chain) -> ShardIds.haveCommonSlots(shardId, difference.shardId())
+                ? chain.applyDifference(difference.logIndex())
+                : chain);
+        pendingCheckpoints
+                .entrySet()
+                .removeIf(pending -> ShardIds.haveCommonSlots(pending.getKey(), difference.shardId())
+                        && pending.getValue().checkpoint().differenceIndex() != difference.logIndex());
+    }
+
     private @Nullable ShardChain extendChain(ShardChain chain, ShardChain cut) {
         List<UploadedRange> ranges = pendingRanges.getOrDefault(cut.shardId(), new ArrayList<>());
         ranges.sort(Comparator.comparingLong(UploadedRange::previousSequence));
         long sequence = cut.skipLostRanges(chain.sequence());
         long segmentBytes = chain.segmentBytes();
+        long erasureSequence = chain.erasureSequence();
         for (UploadedRange range : ranges) {
             if (range.previousSequence() <= sequence && sequence < cut.findKeptSequence(range.lastSequence())) {
                 sequence = cut.skipLostRanges(cut.findKeptSequence(range.lastSequence()));
                 segmentBytes += range.byteCount();
+                erasureSequence = Math.max(erasureSequence, Math.min(range.erasureSequence(), cut.sequence()));
             }
         }
         if (sequence < cut.sequence() || !isPrefixOf(chain, cut)) {
@@ -128,7 +146,8 @@ public final class ShardChains {
                 cut.sequence(),
                 cut.lostRanges(),
                 chain.checkpoint(),
-                segmentBytes);
+                segmentBytes,
+                erasureSequence);
     }
 
     /** A restart skip after the chain's end changes no row. A forced recovery may have replaced earlier writes. */
@@ -161,7 +180,8 @@ public final class ShardChains {
                         chain.sequence(),
                         chain.lostRanges(),
                         uploaded.checkpoint(),
-                        0)
+                        0,
+                        chain.erasureSequence())
                 : chain;
     }
 }
