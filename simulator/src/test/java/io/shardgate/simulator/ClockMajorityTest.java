@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
@@ -73,6 +74,29 @@ class ClockMajorityTest {
 
         assertThat(acquireLock()).isBetween(startMillis - ROUNDING_MILLIS, startMillis + 20);
         delay.endFault();
+    }
+
+    /** The probes of fresh reads must displace neither a clock probe nor its echo. */
+    @Test
+    void newPrimaryBesideFreshReadsSetsADeadlineAtOnce() {
+        StorageHost successor = scenario.getSyncFollower(0);
+        for (int index = 0; index < 400; index++) {
+            scenario.context
+                    .scheduler()
+                    .scheduleAction(index * 10 * Durations.MILLISECOND, () -> scenario.probeFreshRead(successor));
+        }
+        // A read then waits for its probe when the sessions of the new term begin.
+        Fault sessionDelay = scenario.network.holdMessages(Scenario.hasType(FollowRequest.class));
+        StorageHost primary = scenario.getPrimary(0);
+        primary.killProcess();
+        scenario.runForMillis(500);
+        sessionDelay.endFault();
+        long startMillis = getTrueTimeMillis();
+
+        acquireLock();
+
+        assertThat(scenario.getPrimary(0)).isEqualTo(successor);
+        assertThat(getTrueTimeMillis() - startMillis).isLessThan(300);
     }
 
     @Test

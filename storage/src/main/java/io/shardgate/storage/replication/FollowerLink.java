@@ -226,10 +226,7 @@ final class FollowerLink {
             endSession();
         }
         // The heartbeat goes first: an announcement after a long silence would make the follower end a valid session.
-        boolean isClockProbeOverdue = context.getNanoTime() - nextClockProbeNanos >= CLOCK_PROBE_INTERVAL_NANOS;
-        if (session != null
-                && (context.getNanoTime() - sentNanos >= HEARTBEAT_INTERVAL_NANOS || isClockProbeOverdue)
-                && peer.isWritable()) {
+        if (session != null && context.getNanoTime() - sentNanos >= HEARTBEAT_INTERVAL_NANOS && peer.isWritable()) {
             sendAppend(List.of());
         }
         if (session == null || isUnreachable()) {
@@ -366,11 +363,20 @@ final class FollowerLink {
     }
 
     private void sendAppend(List<LogEntry> entries) {
-        GroupRoute route = primary.getRoute();
         sentNanos = context.getNanoTime();
+        long clockProbeId = startClockProbeIfDue();
+        if (clockProbeId != 0 && pendingProbeId != 0) {
+            // An append has one probe, and relative deadlines wait for the first clock probe.
+            sendAppend(List.of(), clockProbeId);
+        }
+        sendAppend(entries, pendingProbeId != 0 ? pendingProbeId : clockProbeId);
+        pendingProbeId = 0;
+    }
+
+    private void sendAppend(List<LogEntry> entries, long probeId) {
+        GroupRoute route = primary.getRoute();
         sentRoleVersion = route.roleVersion();
         sentAsyncFollowerLagging = primary.isAsyncFollowerLagging();
-        long probeId = pendingProbeId != 0 ? pendingProbeId : startClockProbeIfDue();
         peer.sendMessage(new Append(
                 route.term(),
                 requireNonNull(session).sessionId(),
@@ -382,7 +388,6 @@ final class FollowerLink {
                 sentAsyncFollowerLagging,
                 probeId,
                 probeId < 0 ? context.outvotedClocks().getErrors() : List.of()));
-        pendingProbeId = 0;
         if (!entries.isEmpty()) {
             recordSentEntries(entries);
         }

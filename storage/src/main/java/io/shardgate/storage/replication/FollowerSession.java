@@ -219,13 +219,13 @@ final class FollowerSession {
         }
         knownCommitIndex = Math.max(knownCommitIndex, append.commitIndex());
         delayInjector.submitEvent(append);
-        if (append.probeId() < 0 && clockProbeId == 0) {
+        if (append.probeId() < 0) {
             clockProbeId = append.probeId();
             clockProbeNanos = context.getNanoTime();
         } else if (append.probeId() != 0) {
-            if (append.probeId() < 0) {
-                // Only read index probes were acknowledged since the last clock probe.
-                clockProbeId = 0;
+            if (clockProbeId != 0) {
+                // The acknowledgements of such probes would postpone the one that echoes the clock probe.
+                sendAck(0);
             }
             sendAck(append.probeId());
         }
