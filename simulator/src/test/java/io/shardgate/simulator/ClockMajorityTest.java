@@ -87,9 +87,8 @@ class ClockMajorityTest {
         }
         // A read then waits for its probe when the sessions of the new term begin.
         Fault sessionDelay = scenario.network.holdMessages(Scenario.hasType(FollowRequest.class));
-        StorageHost primary = scenario.getPrimary(0);
-        primary.killProcess();
-        scenario.runForMillis(500);
+        scenario.getPrimary(0).beginShutdown();
+        scenario.runForMillis(100);
         sessionDelay.endFault();
         long startMillis = getTrueTimeMillis();
 
