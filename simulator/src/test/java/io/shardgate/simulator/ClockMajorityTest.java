@@ -83,7 +83,7 @@ class ClockMajorityTest {
         for (int index = 0; index < 400; index++) {
             scenario.context
                     .scheduler()
-                    .scheduleAction(index * 10 * Durations.MILLISECOND, () -> scenario.probeFreshRead(successor));
+                    .scheduleAction(index * 10L * Durations.MILLISECOND, () -> scenario.probeFreshRead(successor));
         }
         // A read then waits for its probe when the sessions of the new term begin.
         Fault sessionDelay = scenario.network.holdMessages(Scenario.hasType(FollowRequest.class));
