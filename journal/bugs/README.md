@@ -87,6 +87,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A close for memory made ioredis run `EXEC` without its `WATCH`](evicted-watch-loses-update.md)
 - [The waiting writes of paused clients stopped all large commands](paused-writers-hold-memory.md)
 - [The unread replies of paused clients stopped all large commands](channel-buffers-keep-overdraft.md)
+- [A burst of reads waited for a down group although the reserve was free](waiters-miss-the-reserve.md)
 - [An unlock ran behind a transaction whose save was evicted](unlock-behind-evicted-transaction.md)
 - [Writes with large replies closed their connection again and again](large-replies-close-connection.md)
 - [Unread replies ended a router](unread-replies-end-router.md)

@@ -121,6 +121,7 @@ final class ReplyReservation {
         return !account.hasCredit(byteCount)
                 && source.getPriority() == Priority.REQUIRED
                 && account.getPool().isReserveOpen(groupId)
+                && account.ensureReserveCredit(byteCount)
                 && account.reserveBytes(byteCount, Priority.RESERVE);
     }
 

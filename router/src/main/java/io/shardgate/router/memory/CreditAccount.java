@@ -65,6 +65,15 @@ public final class CreditAccount {
 
     /** Returns whether the connection may use {@code byteCount} more. That holds until the next {@link #settleCredit}. */
     public boolean ensureCredit(long byteCount, Priority priority) {
+        return ensureCredit(byteCount, priority, false);
+    }
+
+    /** Like {@link Priority#REQUIRED} for a group to which the {@link Priority#RESERVE} is open, so either may end the wait. */
+    public boolean ensureReserveCredit(long byteCount) {
+        return ensureCredit(byteCount, Priority.RESERVE) || ensureCredit(byteCount, Priority.REQUIRED, true);
+    }
+
+    private boolean ensureCredit(long byteCount, Priority priority, boolean mayUseReserve) {
         long missingBytes = computeRequiredBytes(byteCount) - grantedBytes;
         if (isClosed || missingBytes <= 0) {
             return !isClosed;
@@ -76,7 +85,7 @@ public final class CreditAccount {
         } else if (priority == Priority.REQUIRED) {
             settleCredit();
             isWaiting = true;
-            pool.addWaiter(this, computeRequiredBytes(byteCount) - grantedBytes);
+            pool.addWaiter(this, computeRequiredBytes(byteCount) - grantedBytes, mayUseReserve);
         }
         return false;
     }

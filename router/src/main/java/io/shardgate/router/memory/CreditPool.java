@@ -64,6 +64,10 @@ public final class CreditPool {
     private final long maxBytes;
     private final long targetBytes;
     private final AccountQueue waiters = new AccountQueue();
+
+    /** The {@link #waiters} that may use {@link Priority#RESERVE}. */
+    private final AccountQueue reserveWaiters = new AccountQueue();
+
     private final AccountQueue inactiveHolders = new AccountQueue();
     private final Map<GroupKey, Long> bytesByGroup = new HashMap<>();
 
@@ -154,8 +158,11 @@ public final class CreditPool {
     }
 
     /** Passes {@code byteCount} to {@link CreditAccount#deliverGrant} later, unless the account closes first. */
-    synchronized void addWaiter(CreditAccount account, long byteCount) {
+    synchronized void addWaiter(CreditAccount account, long byteCount, boolean mayUseReserve) {
         waiters.addAccount(account, byteCount);
+        if (mayUseReserve) {
+            reserveWaiters.addAccount(account, byteCount);
+        }
         serveWaiters();
     }
 
@@ -198,6 +205,7 @@ public final class CreditPool {
 
     synchronized void removeAccount(CreditAccount account, long spareBytes) {
         waiters.removeAccount(account);
+        reserveWaiters.removeAccount(account);
         inactiveHolders.removeAccount(account);
         if (account.equals(evictedAccount)) {
             evictedAccount = null;
@@ -207,6 +215,12 @@ public final class CreditPool {
 
     /** The waiter that holds most goes first. Any other order would divide the pool among requests of which none can complete. */
     private void serveWaiters() {
+        while (!reserveWaiters.isEmpty()
+                && reserveWaiters.largestFirst.getFirst().requestedBytes <= computeFreeBytes(Priority.RESERVE)) {
+            Entry waiter = reserveWaiters.largestFirst.getFirst();
+            grantedBytes += waiter.requestedBytes;
+            endWait(waiter);
+        }
         while (!waiters.isEmpty()) {
             Entry waiter = waiters.largestFirst.getFirst();
             if (overdraftHolder == null) {
@@ -220,9 +234,14 @@ public final class CreditPool {
                 evictInactiveHolder(waiter.account, 0);
                 return;
             }
-            waiters.removeAccount(waiter.account);
-            waiter.account.deliverGrant(waiter.requestedBytes);
+            endWait(waiter);
         }
+    }
+
+    private void endWait(Entry waiter) {
+        waiters.removeAccount(waiter.account);
+        reserveWaiters.removeAccount(waiter.account);
+        waiter.account.deliverGrant(waiter.requestedBytes);
     }
 
     private void extendOverdraft(CreditAccount account, long byteCount) {

@@ -270,8 +270,9 @@ final class RequestReader {
         }
         OptionalInt groupId = connection.estimateGroupId(parser);
         boolean isReserveOpen = groupId.isPresent() && account.getPool().isReserveOpen(groupId.getAsInt());
-        return (isReserveOpen && account.ensureCredit(byteCount, Priority.RESERVE))
-                || account.ensureCredit(byteCount, Priority.REQUIRED);
+        return isReserveOpen
+                ? account.ensureReserveCredit(byteCount)
+                : account.ensureCredit(byteCount, Priority.REQUIRED);
     }
 
     private byte @Nullable [][] parseRequest(ByteBuf input) throws RespRequestException {

@@ -33,7 +33,6 @@ class PausedGroupCreditTest {
     }
 
     @Test
-    @ExpectedFailure(READ_DESCRIPTION)
     void burstOfReadsThatExceedsTheReserveDoesNotWaitForThePausedGroup() {
         assertLoginsAreAnswered(1);
         String save = "SET {b}:save " + "x".repeat(250_000);

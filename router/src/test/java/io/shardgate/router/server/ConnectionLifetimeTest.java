@@ -182,9 +182,10 @@ class ConnectionLifetimeTest {
             fixture.publishReplyingGroup(reply);
             Socket client = fixture.connectClient();
             String save = "*3\r\n$3\r\nSET\r\n$4\r\nsave\r\n$1000000\r\n" + "x".repeat(1_000_000) + "\r\n";
-            writeText(client, "GET save\r\n".repeat(2) + save.repeat(8) + "DEL save\r\n");
+            writeText(client, "GET save\r\n".repeat(2) + save.repeat(8) + "DEL save\r\nCLIENT SETNAME parsed\r\n");
+            waitUntil(() -> fixture.server.getRegistry().listClients().stream()
+                    .anyMatch(info -> info.getName().equals("parsed")));
             CreditPool pool = fixture.server.getPool();
-            waitUntil(() -> pool.getGrantedBytes() > 8_000_000);
             fixture.replyDelay = Duration.ZERO;
             assertThat(client.getInputStream().read()).isEqualTo('$');
 

@@ -1,0 +1,13 @@
+# A burst of reads waited for a down group although the reserve was free
+
+**Found by** a model's test of the router's credit, and listed as a known issue since.
+
+**Symptom.** While writes for a down group filled a router's memory, part of a burst of 100 large reads of a healthy group got no reply until that outage was reported.
+
+**Cause.** A request tried the reserve for healthy groups only once. If the burst had just used it, the request waited for ordinary credit, which the down group held, and was not woken when the reserve was free again.
+
+**Fix.** Such a waiter is served from either (`CreditAccount.ensureReserveCredit`).
+
+**Still open.** The finished parts of `MGET`s that wait for a down group count toward no group's share, so they can take the reserve itself. That needs the parts' credit to move to the group for which they wait.
+
+**Test.** `PausedGroupCreditTest.burstOfReadsThatExceedsTheReserveDoesNotWaitForThePausedGroup`, which was an expected failure.
