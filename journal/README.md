@@ -160,6 +160,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 ## Tests and manual
 
 - [Simulator](simulator.md)
+- [Seeds that combine the features](seeds-that-combine-features.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Checking the promises from a client's history](history-verifier.md)
 - [Crash tests of the real disk code](disk-crash-tests.md)

@@ -1,0 +1,37 @@
+# Seeds that combine the features
+
+Release 0.3.0 passed its seeds beside dozens of losses and wrong answers. A seed's residue chose its features, so trades and expiry never met a forced recovery, and no seed erased, upgraded, read the feed or restored an archive.
+Each seed now [draws them independently](../docs/internals/simulator.md#features).
+
+## Choices
+
+| Problem | Choice |
+|---|---|
+| One counter of the routers disabled the check for leaked intents in the whole cluster | A decision may stay only if its participant's prepare sequence is in a range that the simulator saw lost. The counter must be 0 without such a loss. |
+| The checks of trades, expiry and erasure assume that no write is lost | Each is suspended only for the operations that began before a loss on their own shards. `check-trades` must then list the half-done trades. |
+| A token's size is a constant, and a seed has few shards | Sessions pad their tokens with entries of unused shards, so the product's own eviction runs |
+| A cluster whose coordinators alone support only level 4 starts at level 3 | Every process starts with the lower level, and restarts before the load |
+| A point that arrived after the retention had passed it could not be restored | That needs a write in transit for days, so late writes are bounded by half of the retention |
+
+## What they found
+
+| Bug | Rate |
+|---|---|
+| [The feed stopped at a long value](bugs/feed-stopped-at-unarchived-chunks.md) | 1 seed in 75 |
+| [A retry of a trade from level 4 hid a lost part](bugs/retried-trade-omits-participant.md) | 1 of 500 seeds with trades and a forced recovery |
+| [Expired points were reported as missing](bugs/unrecorded-expiration.md) | 2 seeds of 5,000 |
+| [A retry got an erased reply](bugs/joined-retry-returned-erased-reply.md) | 1 of 4,000 |
+| [A recovery from a clone dropped logged writes](bugs/clone-missed-writes-with-unsaved-commit.md) | 1 of 9,000 |
+| [A late point broke a resumed feed](bugs/late-point-in-resumed-feed.md) | 1 of about 15,000 |
+
+## Mutants against seeds alone
+
+| Mutant | First failing seed at that time |
+|---|---|
+| `MergeDropsEntry`, `DiscardOtherEntries`, `OmitParticipantEntry` | 43, 43, 140 |
+| `OmitEntryOfPart` | None of 700; 105 once sessions read two wallets after the recovery |
+| `CancellationProvesTerm`, `TokenCallWithoutTransactions` | 19, 29 |
+| `ReadLaterWriteUnderLock` | None of 300 with trades, because a resolution is faster than the client's next write; 1 once the workload delayed it |
+| `ReturnErasedReply`, `GuessUndatedWrite` | 5, 8 |
+| `TokenReadBesideDescendant`, `TokenCallOnSeveralSlots` | None of 800 and 600, although a fault profile isolates a member with a router at splits. Only scripted tests catch them. |
+| `IgnoreLaterGap` | None of 120 with a backup |
