@@ -35,3 +35,8 @@ Each seed now [draws them independently](../docs/internals/simulator.md#features
 | `ReturnErasedReply`, `GuessUndatedWrite` | 5, 8 |
 | `TokenReadBesideDescendant`, `TokenCallOnSeveralSlots` | None of 800 and 600, although a fault profile isolates a member with a router at splits. Only scripted tests catch them. |
 | `IgnoreLaterGap` | None of 120 with a backup |
+
+## Open
+
+Seed 400026 fails `Liveness` at b0839ea2. One follower is rebuilt, the other's disk is emptied, and the metadata is rolled back four times. The primary then stays in term 1 and asks for a new term, which it never gets. It
+sends its verified follower no further entries, and `status` says that no running member can prove that it has every committed write. The simulated operator's conditions do not cover this state. No fix was attempted.
