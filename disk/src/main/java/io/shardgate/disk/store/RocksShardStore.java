@@ -9,8 +9,6 @@ import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -102,7 +100,6 @@ final class RocksShardStore implements ShardStore {
     public CheckpointLocation createCheckpoint() {
         return calls.callOperation("create a checkpoint of", () -> {
             integrity.throwIfDamaged();
-            context.maintenance().provideFlushSpace();
             context.maintenance().getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
             sizes.markStale();
             try {
@@ -145,38 +142,11 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public void closeStore() {
-        if (stopCalls()) {
-            releaseDatabase();
-        }
-    }
-
-    /**
-     * Ends the work of all {@code stores} before it closes any. RocksDB deadlocks if an instance meets ENOSPC within 5 s after the close of the last
-     * other one with that error.
-     */
-    static void closeStores(Collection<RocksShardStore> stores) {
-        List<RocksShardStore> stoppedStores = new ArrayList<>();
-        for (RocksShardStore store : stores) {
-            if (store.stopCalls()) {
-                store.database.cancelAllBackgroundWork(false);
-                stoppedStores.add(store);
-            }
-        }
-        stoppedStores.forEach(store -> store.database.cancelAllBackgroundWork(true));
-        stoppedStores.forEach(RocksShardStore::releaseDatabase);
-    }
-
-    /** Returns false if another caller is closing the store. */
-    private boolean stopCalls() {
         if (!calls.getGuard().markClosed()) {
-            return false;
+            return;
         }
         compactor.abortCompactions();
         calls.getGuard().waitForCalls();
-        return true;
-    }
-
-    private void releaseDatabase() {
         openSnapshots.forEach(RocksStoreSnapshot::releaseSnapshot);
         RocksDatabaseCloser.closeDatabase(database);
         sizes.clearUnflushedBytes();

@@ -78,13 +78,11 @@ final class StoreWriter {
     }
 
     void flushRows() throws RocksDBException {
-        context.maintenance().provideFlushSpace();
         database.flush(context.resources().getFlushOptions());
         sizes.updateSizes();
     }
 
     void startFlush() throws RocksDBException {
-        context.maintenance().provideFlushSpace();
         try (FlushOptions options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             database.flush(options);
         } catch (RocksDBException e) {
@@ -97,7 +95,6 @@ final class StoreWriter {
 
     private void prepareWrite(int byteCount) {
         context.maintenance().provideMemtableMemory();
-        // Any write may make RocksDB start a flush.
         sizes.addUnflushedBytes(byteCount);
         context.maintenance().provideFlushSpace();
     }
@@ -123,7 +120,10 @@ final class StoreWriter {
         for (RowChange change : RowCoalescer.coalesceChanges(changes)) {
             switch (change.kind()) {
                 case DISCARD_RANGE -> discardedRanges.addRange(change).ifPresent(prepared::add);
-                case DELETE -> prepared.add(change);
+                case DELETE -> {
+                    prepared.add(change);
+                    prepared.addAll(RecordSplitter.listPartDeletions(database, change.key()));
+                }
                 default ->
                     prepared.add(
                             context.splitter().shouldSplit(change)
