@@ -37,7 +37,7 @@ class Cluster:
         self.directory = directory
         self.format_version = format_version
         self.base_port = BASE_PORTS_BY_FORMAT[format_version]
-        self.router = Router(f"127.0.0.1:{self.base_port}", None, None)
+        self.router = Router(f"127.0.0.1:{self.base_port}", None, None, set())
 
     def run_command(self, command_line: str) -> Any:
         command = [str(self.launcher), *command_line.format(directory=self.directory).split()]
