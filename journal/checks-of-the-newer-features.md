@@ -25,3 +25,8 @@ All ran on 4 cores of a host with a load of 50 to 120, most beside a build or th
 | `random --backup` | 27,071 | One timeout of a large write that began 0.2 s after the start, before any fault. No other violation. |
 | `handoffs` | 15,445 | One timeout of a trade, also from the first 0.2 s. No other violation. |
 | Rolling upgrade from 0.3.0, with the rollback | 134,450 | Two `session read before a seen trade`, both of a legacy session through a router of 0.3.0: [that release's bug](bugs/call-without-transactions-misses-trade.md). This mode now has no legacy session that trades. |
+| `handoffs`, second run | 16,696 | Passed |
+| Soak of 6 minutes at 500 operations/s, first run | | Failed. The router refused its trades, which had no request IDs. `malloc_used_mib` of both sampled storage nodes, and one's descriptors, still grew. |
+| The same, with request IDs | 56,192 trades | No wrong answer, and the memory was flat. **Failed**, because the storage nodes' descriptors grew from 260 to 413 and 451. They are table files, up to 36 in a store of 6 MB. Whether compactions bound them is not traced. |
+
+The modes `identity`, `damage` and `--upgrade-from` have not run with these changes, nor has the soak of 30 minutes.
