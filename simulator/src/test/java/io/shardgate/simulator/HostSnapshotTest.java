@@ -9,7 +9,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
-import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
@@ -18,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts return from snapshots that precede an acknowledged write. A fresh read must fail or return that write. */
@@ -49,7 +49,6 @@ class HostSnapshotTest {
         assertLastWriteIsNotLost();
     }
 
-    /** A disk that is kept has not yet stored the member list that names it, so it still calls itself blank. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void snapshotsFromARebuildLoseNoWrite(boolean isRebuiltDiskLost) {
@@ -70,19 +69,10 @@ class HostSnapshotTest {
         scenario.runForMillis(3_000);
         Runnable restore = takeSnapshots(primary);
         Fault partition = isolateHost(follower);
-        DiskImage blankImage = otherFollower.getImage().createCopy();
         delay.endFault();
         writeValue("last");
 
-        restartAllExcept(
-                follower,
-                () -> {
-                    restore.run();
-                    if (!isRebuiltDiskLost) {
-                        StateFileEditor.copyStateFile(blankImage, otherFollower.getImage(), "member");
-                    }
-                },
-                isRebuiltDiskLost);
+        restartAllExcept(follower, restore, isRebuiltDiskLost);
         partition.endFault();
 
         assertLastWriteIsNotLost();
@@ -115,10 +105,11 @@ class HostSnapshotTest {
         failedHosts.forEach(Host::startProcess);
     }
 
-    @Test
-    @ExpectedFailure("a fresh read after the last write was acknowledged")
-    void snapshotThatIncludesTheContinuityVolumeLosesNoWrite() {
-        scenario.cluster.setRecordLifetime(RecordLifetime.PERMANENT);
+    /** A restored host boots, which erases records on tmpfs. The operator must delete those on a restored volume. */
+    @ParameterizedTest
+    @EnumSource(names = {"BOOT", "PERMANENT"})
+    void restoredHostWithoutItsRecordsWaitsForThePrimary(RecordLifetime lifetime) {
+        scenario.cluster.setRecordLifetime(lifetime);
         otherFollower.killProcess();
         scenario.runForMillis(5_000);
         DiskImage oldImage = follower.getImage().createCopy();
@@ -131,9 +122,45 @@ class HostSnapshotTest {
         faults.forEach(Fault::endFault);
         follower.replaceImage(oldImage);
         oldRecords.restoreRecords();
+        if (lifetime == RecordLifetime.PERMANENT) {
+            follower.eraseContinuityRecords();
+        }
+        follower.cutPower();
         List.of(scenario.router, follower, otherFollower).forEach(Host::startProcess);
 
-        assertLastWriteIsNotLost();
+        assertGroupWaitsFor(primary);
+    }
+
+    /** The two hosts that boot have the state of a power loss at the time of the snapshot. */
+    @Test
+    void restoredHostBesideOneThatMissedATermWaitsForTheExcludedMember() {
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        DiskImage oldImage = follower.getImage().createCopy();
+        primary.cutPower();
+        otherFollower.startProcess();
+        scenario.awaitFailover(primary);
+        writeValue("last");
+
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        follower.replaceImage(oldImage);
+        scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(otherFollower))
+                .forEach(Host::startProcess);
+
+        assertGroupWaitsFor(otherFollower);
+    }
+
+    private void assertGroupWaitsFor(StorageHost missingMember) {
+        scenario.runForMillis(30_000);
+        assertThat(scenario.runCommand("GET", "sword").toString()).contains("CLUSTERDOWN");
+
+        missingMember.startProcess();
+
+        scenario.runForMillis(30_000);
+        assertThat(scenario.runCommand("GET", "sword")).hasToString("last");
     }
 
     private void writeValue(String value) {
