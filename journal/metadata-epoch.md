@@ -84,6 +84,13 @@ act alone, and each needs a continuity directory. Because answers pass through Z
 
 Below level 5, a writer of 0.3.0 would tell no witness, so the former rules remain, with two changes. A winner that has lost its connection yields to a listed candidate, and the probe of a coordinator without a database replaces no ID.
 
+**Result.** Three zones ran on one machine, each with a coordinator, a ZooKeeper server and a member of two groups, under a checked load. One zone at a time was killed, powered off, rebooted, emptied or returned to old disks.
+
+| ZooKeeper | Faults | Lost or stale values | New epochs | No write for 25 s |
+|---|---|---|---|---|
+| External | 80 | 0 | 0 | Once, after a return to old disks. No coordinator was elected for 26 s, for an unknown reason, and writes then resumed by themselves. |
+| Embedded | 25 | 0 | 1 | Once, with that epoch. The script had killed a second zone while the first was still booting. |
+
 ## Limits
 
 - If one coordinator loses its record while another is down or does too, each group needs its confirmation again. The third cannot know what the other two had recorded.
