@@ -88,7 +88,7 @@ Below level 5, a writer of 0.3.0 would tell no witness, so the former rules rema
 
 | ZooKeeper | Faults | Lost or stale values | New epochs | No write for 25 s |
 |---|---|---|---|---|
-| External | 80 | 0 | 0 | Once, after a return to old disks. No coordinator was elected for 26 s, for an unknown reason, and writes then resumed by themselves. |
+| External | 105 | 0 | 0 | Twice, after a return to old disks; writes then resumed by themselves. The second case was monitored: ZooKeeper's leader had restarted, and no server served for 20 s, which was its `initLimit`. |
 | Embedded | 25 | 0 | 1 | Once, with that epoch. The script had killed a second zone while the first was still booting. |
 
 ## Limits
