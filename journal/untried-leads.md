@@ -26,4 +26,4 @@ These checks are weaker than they were, by the reading of independent models:
 | `OutvotedPointRestoreTest` | It runs no restore. The command's refusal is tested only with a copy's points. |
 
 These arguments that no fix exists await an independent attempt to refute them: [a copy that writes first](bugs/cluster-copy-writes-into-archive.md), a migration's unfenced replica,
-[coordinators that return to former hosts](bugs/restarts-that-look-like-restores.md), and the replies that futures retain.
+[coordinators that return to former hosts](metadata-epoch.md), and the replies that futures retain.
