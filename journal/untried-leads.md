@@ -11,6 +11,7 @@ Independent model testers and fixers noted these from reading the code. None has
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
 | Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
 | Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
+| Recovery | During a split, `group recover --dry-run` predicted a loss for both children in 2 of 8 runs, although the recovery lost nothing (seen). |
 | Epoch | With five external coordinators, unlisted witnesses that answer first may end the epoch. A fault just after `cluster upgrade`, and an ensemble that is restored backward and then forward, are untested. |
 | Epoch | Two failovers with an external ZooKeeper took about 16 s on an overloaded host (seen). |
 

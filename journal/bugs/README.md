@@ -388,6 +388,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`check-stop` counted a coordinator with a full volume](check-stop-full-coordinator.md)
 - [A shard with a large manifest could not leave full volumes](checkpoint-on-full-volume.md)
 - [A node on a full volume hung while it closed its stores](close-deadlock-on-full-volume.md)
+- [A write stall after a full volume restarts the node](write-stall-after-full-volume.md)
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
 - [`NOSPACE` outlasted deletions, and the stores grew](deletions-free-no-space.md)
