@@ -27,3 +27,6 @@ One of the 12 members in the second run had only 0.8 MiB free and no reserve bef
 **Cost.** A volume below 4 GiB has about twice as many table files. Compactions on volumes below 17 GB run in more steps; their write amplification was not measured.
 
 **Tests.** `LowSpaceCompactionTest`. `FullDiskTest` now also fills volumes just after a burst of writes, and keeps them below their margin while it expects `NOSPACE`.
+
+**Still open.** The finder's script failed once on the merged code, on a host with a load of about 100: 2 of 4 groups still refused writes 90 s after the deletions. In each, at least two members
+had freed nothing and wrote few table files, with 1.6 to 3.3 MiB free. The cause is not traced.
