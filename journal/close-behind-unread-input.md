@@ -10,7 +10,7 @@ The evidence lasts for the time of one stall. A write with a request ID needs it
 |---|---|
 | Close each such connection | Safe, but it disconnected a large `valkey-cli --pipe` at its first stall. That implementation is not in the history. |
 | Wait until the input has been read to its end | Kept, but a stream above the memory never gets there |
-| Read more than the kernels can buffer: the receive buffer and 16 MiB | Kept. The credit is reserved at once, with the pool's overdraft, because connections with parts of it would deadlock. Each further stall costs as much again. |
+| Read more than the kernels can buffer: the receive buffer and 16 MiB | Kept. Beyond the [first MiB](bugs/many-pipelines-run-serially.md), the credit is reserved at once, with the pool's overdraft, because connections with parts of it would deadlock. Each further stall costs as much again. |
 | Wait until the client's kernel acknowledges a later reply; a closed socket resets instead | In 0.3.0, because it needs no memory. Removed: [a half-closed client](bugs/half-closed-client-overwrote-newer-value.md) acknowledges too. |
 | Withhold the end of earlier replies, and send it byte by byte | Not built: it delays acknowledgements, and a first command has no earlier reply |
 | Send TCP urgent data | Not built: a second urgent byte can put the first into the stream |

@@ -88,6 +88,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The waiting writes of paused clients stopped all large commands](paused-writers-hold-memory.md)
 - [The unread replies of paused clients stopped all large commands](channel-buffers-keep-overdraft.md)
 - [A burst of reads waited for a down group although the reserve was free](waiters-miss-the-reserve.md)
+- [Commands that waited for a down group kept the replies of healthy ones](retained-parts-fill-the-pool.md)
+- [Thousands of pipelines ran one at a time](many-pipelines-run-serially.md)
+- [Concurrent `CLIENT LIST` commands stalled a router](client-list-stalls-router.md)
 - [An unlock ran behind a transaction whose save was evicted](unlock-behind-evicted-transaction.md)
 - [Writes with large replies closed their connection again and again](large-replies-close-connection.md)
 - [Unread replies ended a router](unread-replies-end-router.md)

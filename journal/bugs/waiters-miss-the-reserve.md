@@ -8,6 +8,6 @@
 
 **Fix.** Such a waiter is served from either (`CreditAccount.ensureReserveCredit`).
 
-**Still open.** The finished parts of `MGET`s that wait for a down group count toward no group's share, so they can take the reserve itself. That needs the parts' credit to move to the group for which they wait.
+The finished parts of waiting `MGET`s could take the reserve itself, which was [another bug](retained-parts-fill-the-pool.md).
 
 **Test.** `PausedGroupCreditTest.burstOfReadsThatExceedsTheReserveDoesNotWaitForThePausedGroup`, which was an expected failure.

@@ -84,6 +84,11 @@ public final class RespRequestParser {
                 + (isDoubling ? Math.max(0L, Math.min(content.length, expectedContentLength - content.length)) : 0);
     }
 
+    /** Returns how much of the current bulk string has not been consumed, or 0 outside of one. */
+    public int getMissingContentBytes() {
+        return state == State.BULK_CONTENT ? expectedContentLength - contentLength : 0;
+    }
+
     /** Returns the argument at {@code index} of the incomplete request, if that argument is complete. */
     public byte @Nullable [] findArgument(int index) {
         return index < argumentCount && !isDiscarding ? arguments[index] : null;

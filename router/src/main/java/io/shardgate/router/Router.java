@@ -28,6 +28,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.router.diagnosis.ClientScanQueue;
 import io.shardgate.router.diagnosis.Diagnostics;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.FloorAnnouncer;
@@ -85,6 +86,7 @@ public final class Router implements StateMachine {
 
     private final SequenceFloors sequenceFloors;
     private final Diagnostics diagnostics;
+    private final ClientScanQueue clientScans;
     private final long startNanos;
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
@@ -97,6 +99,7 @@ public final class Router implements StateMachine {
     public Router(
             Environment environment, RouterSettings settings, SequenceFloors sequenceFloors, Diagnostics diagnostics) {
         this.diagnostics = diagnostics;
+        clientScans = new ClientScanQueue(environment);
         this.sequenceFloors = sequenceFloors;
         this.environment = environment;
         this.settings = settings;
@@ -184,6 +187,10 @@ public final class Router implements StateMachine {
 
     public Diagnostics getDiagnostics() {
         return diagnostics;
+    }
+
+    public ClientScanQueue getClientScans() {
+        return clientScans;
     }
 
     public SequenceFloors getSequenceFloors() {

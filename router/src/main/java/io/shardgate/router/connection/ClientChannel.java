@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The transport beneath a {@link ClientConnection}. All methods run on the router's thread. */
+/** The transport beneath a {@link ClientConnection}. Its methods run on the router's thread, unless they say otherwise. */
 public interface ClientChannel {
     /** Appends to the output stream. One reply may take several calls. The array must not be modified. */
     void writeBytes(byte[] bytes);
@@ -79,12 +79,12 @@ public interface ClientChannel {
         return "";
     }
 
-    /** Returns the open connections of the process. */
+    /** Returns the open connections of the process. Callable from any thread. */
     default List<ClientInfo> listClients() {
         return List.of();
     }
 
-    /** Aborts the connections of the process that match {@code filter}, and returns their number. */
+    /** Aborts the connections of the process that match {@code filter}, and returns their number. Callable from any thread. */
     default int killClients(Predicate<ClientInfo> filter) {
         return 0;
     }

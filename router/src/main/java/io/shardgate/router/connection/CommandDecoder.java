@@ -67,7 +67,7 @@ final class CommandDecoder {
         this.quitListener = quitListener;
         dataCommands = new DataCommands(router, pipeline, account, state);
         transaction = new TransactionCommands(router, pipeline, dataCommands, state);
-        diagnosis = new DiagnosisCommands(router, channel, state);
+        diagnosis = new DiagnosisCommands(router, channel, state, pipeline);
     }
 
     TransactionCommands getTransaction() {
@@ -286,9 +286,9 @@ final class CommandDecoder {
 
     private void dispatchClientCommand(byte[][] arguments) {
         if (Arguments.isKeyword(arguments[1], "LIST")) {
-            addLargeReply(diagnosis.executeClientList(arguments));
+            diagnosis.addClientList(arguments);
         } else if (Arguments.isKeyword(arguments[1], "KILL")) {
-            addReply(diagnosis.executeClientKill(arguments));
+            diagnosis.addClientKill(arguments);
         } else {
             addReply(state.executeClient(arguments, router.getEnvironment().getNanoTime()));
         }

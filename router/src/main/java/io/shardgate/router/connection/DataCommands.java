@@ -17,7 +17,9 @@ import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.RetainedReplies;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -233,7 +235,9 @@ final class DataCommands {
         private final CallResult[] results;
         private final Consumer<CallResult[]> callback;
         private final boolean isPaced;
-        private final RequestOrigin origin;
+        private final RetainedReplies retained = new RetainedReplies(router.getEnvironment(), account);
+        private final BitSet answeredParts = new BitSet(0);
+        private RequestOrigin origin;
 
         /** Starts the command again after a split. Absent if each part has a single slot. */
         private @Nullable Runnable replanner;
@@ -241,7 +245,6 @@ final class DataCommands {
         private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
-        private long retainedBytes;
         private @Nullable CallResult error;
 
         ResultCollector(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
@@ -249,12 +252,17 @@ final class DataCommands {
             this.pending = pending;
             this.callback = callback;
             results = new CallResult[parts.size()];
-            origin = pipeline.createOrigin(pending, parts.size() > 1 ? Limits.MAX_REPLY_BYTES : Long.MAX_VALUE);
+            origin = createOrigin();
+            retained.setDropListener(() -> Arrays.fill(results, null));
             isPaced = parts.size() > 1
                     && IntStream.range(0, parts.size())
                                     .map(this::countArguments)
                                     .sum()
                             > MAX_IN_FLIGHT_ARGUMENT_COUNT;
+        }
+
+        private RequestOrigin createOrigin() {
+            return pipeline.createOrigin(pending, parts.size() > 1 ? Limits.MAX_REPLY_BYTES : Long.MAX_VALUE);
         }
 
         void sendNextParts() {
@@ -281,20 +289,27 @@ final class DataCommands {
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
                 error = result.withReply(SessionReplies.appendToken(pending.session, result, result.reply()));
-            } else if (error == null) {
+            } else if (error == null && !retained.isDropped()) {
                 results[partIndex] = result;
                 replyBytes += result.reply().length;
                 // Combining the parts copies them.
-                long resultBytes = 2L * result.reply().length + RESULT_OVERHEAD_BYTES;
-                retainedBytes += resultBytes;
-                account.addBytes(resultBytes);
+                retained.addBytes(2L * result.reply().length + RESULT_OVERHEAD_BYTES);
             }
             inFlightArgumentCount -= countArguments(partIndex);
             if (inFlightArgumentCount > 0 || canSendPart()) {
+                answeredParts.set(partIndex);
+                retained.awaitGroup(() -> router.getShardGroupId(
+                        parts.get(answeredParts.nextClearBit(0)).shardId()));
+                retained.dropAfterStall();
                 sendNextParts();
                 return;
             }
-            account.addBytes(-retainedBytes);
+            boolean isIncomplete = retained.isDropped();
+            retained.endRound();
+            if (isIncomplete && error == null) {
+                sendAllPartsAgain();
+                return;
+            }
             if (!pending.isWrite) {
                 pipeline.getCredit().recordReadReply((int) replyBytes);
             }
@@ -305,6 +320,14 @@ final class DataCommands {
             } else {
                 pipeline.failCommand(pending, error, error.reply());
             }
+        }
+
+        private void sendAllPartsAgain() {
+            answeredParts.clear();
+            sentCount = 0;
+            replyBytes = 0;
+            origin = createOrigin();
+            sendNextParts();
         }
     }
 }

@@ -12,8 +12,10 @@ import io.shardgate.router.Router;
 import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.diagnosis.HotTags;
 import io.shardgate.router.diagnosis.SlowLog;
+import io.shardgate.router.dispatch.RequestCredit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -32,8 +34,10 @@ final class DiagnosisCommands {
     private final Router router;
     private final ClientChannel channel;
     private final ClientState state;
+    private final CommandPipeline pipeline;
 
-    DiagnosisCommands(Router router, ClientChannel channel, ClientState state) {
+    DiagnosisCommands(Router router, ClientChannel channel, ClientState state, CommandPipeline pipeline) {
+        this.pipeline = pipeline;
         this.router = router;
         this.channel = channel;
         this.state = state;
@@ -83,11 +87,46 @@ final class DiagnosisCommands {
                 .toList());
     }
 
-    byte[] executeClientList(byte[][] arguments) {
+    void addClientList(byte[][] arguments) {
+        Predicate<ClientInfo> filter = parseFilters(arguments);
+        addScanCommand(arguments, command -> listClients(command, filter, 0));
+    }
+
+    /** The later commands of the connection wait for it. */
+    private void addScanCommand(byte[][] arguments, Consumer<PendingCommand> action) {
+        pipeline.addCommand(
+                new PendingCommand(new int[0], false, state.isResp3()), Arguments.estimateHeapBytes(arguments), action);
+    }
+
+    /** A reply without credit is dropped, and built again once that credit, {@code reservedBytes}, has been granted. */
+    private void listClients(PendingCommand command, Predicate<ClientInfo> filter, long reservedBytes) {
+        router.getClientScans().submitScan(() -> encodeClients(filter), reply -> {
+            RequestCredit credit = pipeline.getCredit().createCredit(command, Long.MAX_VALUE);
+            credit.getAccount().addBytes(-reservedBytes);
+            if (pipeline.isClosed() || reply.length <= reservedBytes) {
+                pipeline.completeCommand(command, null, reply);
+            } else if (credit.reserveBytes(reply.length, true)) {
+                credit.getAccount().addBytes(-reply.length);
+                pipeline.completeCommand(command, null, reply);
+            } else {
+                // The listing may grow until then.
+                long neededBytes = reply.length + reply.length / 8L;
+                credit.awaitAdmission(() -> {
+                    boolean isReserved = credit.reserveBytes(neededBytes, false);
+                    if (isReserved) {
+                        listClients(command, filter, neededBytes);
+                    }
+                    return isReserved;
+                });
+            }
+        });
+    }
+
+    private byte[] encodeClients(Predicate<ClientInfo> filter) {
         long nowNanos = getNanoTime();
         return new RespWriter()
                 .writeBulkString(channel.listClients().stream()
-                        .filter(parseFilters(arguments))
+                        .filter(filter)
                         .sorted(Comparator.comparingLong(ClientInfo::getId))
                         .map(client -> client.formatLine(nowNanos))
                         .collect(Collectors.joining()))
@@ -95,7 +134,7 @@ final class DiagnosisCommands {
     }
 
     /** Never closes the caller's connection. */
-    byte[] executeClientKill(byte[][] arguments) {
+    void addClientKill(byte[][] arguments) {
         state.checkAccess(true);
         if (arguments.length == 2) {
             throw new CommandException(Arguments.formatArityError("client|kill"));
@@ -103,13 +142,20 @@ final class DiagnosisCommands {
         boolean isAddressForm = arguments.length == 3;
         Predicate<ClientInfo> filter =
                 isAddressForm ? createFilter(ClientFilter.ADDR, arguments[2]) : parseFilters(arguments);
-        int killCount = channel.killClients(filter.and(client -> !client.equals(state.getInfo())));
-        if (isAddressForm && killCount == 0) {
-            throw new CommandException("ERR No such client");
+        Predicate<ClientInfo> otherClients = filter.and(Predicate.not(state.getInfo()::equals));
+        addScanCommand(
+                arguments,
+                command -> router.getClientScans()
+                        .submitScan(
+                                () -> encodeKillReply(channel.killClients(otherClients), isAddressForm),
+                                reply -> pipeline.completeCommand(command, null, reply)));
+    }
+
+    private static byte[] encodeKillReply(int killCount, boolean isAddressForm) {
+        if (!isAddressForm) {
+            return new RespWriter().writeInteger(killCount).toByteArray();
         }
-        return isAddressForm
-                ? RespValues.OK
-                : new RespWriter().writeInteger(killCount).toByteArray();
+        return killCount == 0 ? RespWriter.encodeError("ERR No such client") : RespValues.OK;
     }
 
     private long getNanoTime() {

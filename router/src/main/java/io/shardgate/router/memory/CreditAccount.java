@@ -17,6 +17,11 @@ public final class CreditAccount {
             return 0;
         }
 
+        /** Returns the further input that needs no credit, because a TLS record cannot be read in part. */
+        default long measureUnreservedBytes() {
+            return 0;
+        }
+
         /** Runs {@code task} in a later event of the connection's thread. Called on any thread. */
         void executeTask(Runnable task);
 
@@ -32,6 +37,7 @@ public final class CreditAccount {
     private long commandBytes;
     private long detachedBytes;
     private long grantedBytes;
+    private long unreservedBytes;
     private boolean isWaiting;
     private boolean isInactive;
     private boolean isClosed;
@@ -60,7 +66,7 @@ public final class CreditAccount {
 
     /** Returns whether {@code byteCount} more need nothing from the pool. */
     public boolean hasCredit(long byteCount) {
-        return computeRequiredBytes(byteCount) <= grantedBytes;
+        return computeSharedBytes(byteCount) <= grantedBytes;
     }
 
     /** Returns whether the connection may use {@code byteCount} more. That holds until the next {@link #settleCredit}. */
@@ -73,19 +79,27 @@ public final class CreditAccount {
         return ensureCredit(byteCount, Priority.RESERVE) || ensureCredit(byteCount, Priority.REQUIRED, true);
     }
 
+    /** Like {@link #ensureCredit}, but the pool must grant {@code byteCount} even if the account has that much to spare. */
+    public boolean ensurePoolCredit(long byteCount, Priority priority) {
+        return acquireBytes(Math.max(byteCount, computeRequiredBytes(byteCount) - grantedBytes), priority);
+    }
+
+    private boolean acquireBytes(long byteCount, Priority priority) {
+        boolean isAcquired =
+                !isClosed && !(isWaiting && priority.canWait()) && pool.acquireBytes(this, byteCount, priority);
+        grantedBytes += isAcquired ? byteCount : 0;
+        return isAcquired;
+    }
+
     private boolean ensureCredit(long byteCount, Priority priority, boolean mayUseReserve) {
-        long missingBytes = computeRequiredBytes(byteCount) - grantedBytes;
-        if (isClosed || missingBytes <= 0) {
+        if (isClosed || hasCredit(byteCount)) {
             return !isClosed;
-        } else if (isWaiting && priority.canWait()) {
-            return false;
-        } else if (pool.acquireBytes(this, missingBytes, priority)) {
-            grantedBytes += missingBytes;
+        } else if (acquireBytes(computeRequiredBytes(byteCount) - grantedBytes, priority)) {
             return true;
-        } else if (priority == Priority.REQUIRED) {
+        } else if (priority.isRequired() && !isWaiting) {
             settleCredit();
             isWaiting = true;
-            pool.addWaiter(this, computeRequiredBytes(byteCount) - grantedBytes, mayUseReserve);
+            pool.addWaiter(this, computeRequiredBytes(byteCount) - grantedBytes, priority, mayUseReserve);
         }
         return false;
     }
@@ -112,14 +126,25 @@ public final class CreditAccount {
         handleSpareCredit();
     }
 
-    /** Returns the unused credit to the pool. */
+    /** Returns the unused credit to the pool. Use beyond the credit is charged exactly, because a rounded charge would permit further use. */
     public void settleCredit() {
-        long spareBytes = grantedBytes - (isClosed ? detachedBytes : computeRequiredBytes(0));
+        long sharedBytes = computeSharedBytes(0);
+        long keptBytes = isClosed ? detachedBytes : Math.clamp(grantedBytes, sharedBytes, roundToUnits(sharedBytes));
+        long spareBytes = grantedBytes - keptBytes;
         grantedBytes -= spareBytes;
         if (spareBytes > 0) {
             pool.releaseBytes(this, spareBytes);
         } else if (spareBytes < 0) {
             pool.chargeBytes(-spareBytes);
+        }
+        reportUnreservedBytes();
+    }
+
+    private void reportUnreservedBytes() {
+        long byteCount = isClosed ? 0 : owner.measureUnreservedBytes();
+        if (byteCount != unreservedBytes) {
+            pool.addUnreservedBytes(byteCount - unreservedBytes);
+            unreservedBytes = byteCount;
         }
     }
 
@@ -143,6 +168,7 @@ public final class CreditAccount {
     /** Returns all credit except that of the detached bytes. Every later reservation fails. */
     public void closeAccount() {
         isClosed = true;
+        reportUnreservedBytes();
         long spareBytes = Math.max(0, grantedBytes - detachedBytes);
         pool.removeAccount(this, spareBytes);
         grantedBytes -= spareBytes;
@@ -173,8 +199,15 @@ public final class CreditAccount {
     }
 
     private long computeRequiredBytes(long additionalBytes) {
-        long sharedBytes =
-                commandBytes + detachedBytes + owner.measureBufferedBytes() + additionalBytes - ALLOWANCE_BYTES;
-        return Math.ceilDiv(Math.max(0, sharedBytes), UNIT_BYTES) * UNIT_BYTES;
+        return roundToUnits(computeSharedBytes(additionalBytes));
+    }
+
+    private long computeSharedBytes(long additionalBytes) {
+        return Math.max(
+                0, commandBytes + detachedBytes + owner.measureBufferedBytes() + additionalBytes - ALLOWANCE_BYTES);
+    }
+
+    private static long roundToUnits(long byteCount) {
+        return Math.ceilDiv(byteCount, UNIT_BYTES) * UNIT_BYTES;
     }
 }

@@ -10,11 +10,14 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that the connections of all event loops share. Invariant: the reservations never exceed the pool by more than one overdraft.
+ * The memory that the connections of all event loops share. Invariant: the reservations never exceed the pool by more than the overdrafts.
  * Thread-safe.
  *
  * <p>Connections wait while they hold incomplete requests, so they could deadlock. The oldest waiter therefore gets the <em>overdraft</em>:
  * all {@link Priority#REQUIRED} credit that it asks for, which is that of one command, until it has returned as much.
+ *
+ * <p>After a stall, the whole pool may be held by commands that each need {@link Priority#REQUIRED_INPUT} first. Several of their connections
+ * at a time therefore get a small <em>input overdraft</em>, which covers that input and running its commands. These take up to 3/16 of the pool.
  */
 public final class CreditPool {
     private static final int MAX_CALL_BYTES_PER_FREE_BYTE = 3;
@@ -26,15 +29,17 @@ public final class CreditPool {
     /** An evicted connection may keep this much of the overdraft for its small commands, without stopping all others until it reads. */
     private static final int MAX_FORGIVEN_BYTES = 32 << 10;
 
-    private record Entry(CreditAccount account, long heldBytes, long requestedBytes, long index) {
+    private static final int MAX_INPUT_OVERDRAFT_BYTES = 1280 << 10;
+
+    private record Entry(CreditAccount account, long heldBytes, long requestedBytes, Priority priority, long index) {
         long getExcessBytes() {
-            return Math.max(0, requestedBytes - MAX_ORDINARY_BYTES);
+            return Math.max(priority == Priority.REQUIRED_INPUT ? 1 : 0, requestedBytes - MAX_ORDINARY_BYTES);
         }
     }
 
     private record GroupKey(int groupId, boolean isOrdinary) {}
 
-    /** Accounts in the order of their arrival, and by the credit that they held then. There, requests above the ordinary size are last. */
+    /** Accounts in the order of their arrival, and by the credit that they held then. There, requests for input or above the ordinary size are last. */
     private static final class AccountQueue {
         final SequencedMap<CreditAccount, Entry> oldestFirst = new LinkedHashMap<>();
         final TreeSet<Entry> largestFirst = new TreeSet<>(Comparator.comparingLong(Entry::getExcessBytes)
@@ -42,9 +47,9 @@ public final class CreditPool {
                 .thenComparingLong(Entry::index));
         private long nextIndex;
 
-        void addAccount(CreditAccount account, long requestedBytes) {
+        void addAccount(CreditAccount account, long requestedBytes, Priority priority) {
             removeAccount(account);
-            Entry entry = new Entry(account, account.getGrantedBytes(), requestedBytes, nextIndex++);
+            Entry entry = new Entry(account, account.getGrantedBytes(), requestedBytes, priority, nextIndex++);
             oldestFirst.put(account, entry);
             largestFirst.add(entry);
         }
@@ -68,14 +73,29 @@ public final class CreditPool {
     /** The {@link #waiters} that may use {@link Priority#RESERVE}. */
     private final AccountQueue reserveWaiters = new AccountQueue();
 
+    /** The {@link #waiters} for which an input overdraft suffices. */
+    private final AccountQueue inputWaiters = new AccountQueue();
+
+    private final Map<CreditAccount, Long> inputOverdrafts = new HashMap<>();
     private final AccountQueue inactiveHolders = new AccountQueue();
     private final Map<GroupKey, Long> bytesByGroup = new HashMap<>();
 
-    /** Includes {@link #overdraftBytes}. */
+    /** See {@link RetainedReplies}. They do not limit the requests for the group, because they wait for those. */
+    private final Map<Integer, Long> retainedBytesByGroup = new HashMap<>();
+
+    /** Includes {@link #overdraftBytes} and {@link #inputOverdraftBytes}. */
     private long grantedBytes;
+
+    private long inputOverdraftBytes;
+
+    /** Input that had to be read without credit. Only running its commands frees it, so it reduces all credit except theirs. */
+    private long unreservedBytes;
 
     private long overdraftBytes;
     private @Nullable CreditAccount overdraftHolder;
+
+    /** The overdraft becomes ordinary credit once the pool has that much free at this priority. */
+    private Priority overdraftPriority = Priority.REQUIRED;
 
     /** An account that was told to free its memory, and has not finished. Its credit may be all that the others need. */
     private @Nullable CreditAccount evictedAccount;
@@ -95,7 +115,7 @@ public final class CreditPool {
     }
 
     public synchronized long getGrantedBytes() {
-        return grantedBytes;
+        return grantedBytes + unreservedBytes;
     }
 
     public synchronized int getWaiterCount() {
@@ -120,6 +140,15 @@ public final class CreditPool {
         bytesByGroup.merge(new GroupKey(groupId, byteCount <= MAX_ORDINARY_BYTES), -byteCount, Long::sum);
     }
 
+    /** Returns the new size of all replies that wait for {@code groupId}. */
+    synchronized long addRetainedBytes(int groupId, long deltaBytes) {
+        return retainedBytesByGroup.merge(groupId, deltaBytes, Long::sum);
+    }
+
+    long getRetainedShareBytes() {
+        return targetBytes / 16 * MIN_GROUP_SIXTEENTHS;
+    }
+
     /** Returns whether a request for {@code groupId} may use {@link Priority#RESERVE}: only other groups have used up their smallest share. */
     public synchronized boolean isReserveOpen(int groupId) {
         if (computeFreeBytes(Priority.PIPELINED) > 0) {
@@ -140,7 +169,7 @@ public final class CreditPool {
         long freeBytes = computeFreeBytes(priority) - byteCount;
         boolean isAvailable = freeBytes >= 0
                 && switch (priority) {
-                    case READ_AHEAD, PIPELINED, REQUIRED ->
+                    case READ_AHEAD, REQUIRED_INPUT, PIPELINED, REQUIRED ->
                         waiters.isEmpty() || waiters.largestFirst.getFirst().getExcessBytes() > 0;
                     case CALL -> (account.getGrantedBytes() + byteCount) / MAX_CALL_BYTES_PER_FREE_BYTE <= freeBytes;
                     case RESERVE, ARRIVING, CALL_INPUT -> true;
@@ -148,8 +177,14 @@ public final class CreditPool {
         if (isAvailable) {
             grantedBytes += byteCount;
             return true;
-        } else if (priority == Priority.REQUIRED && (overdraftHolder == null || overdraftHolder.equals(account))) {
-            extendOverdraft(account, byteCount);
+        } else if ((priority.isRequired() || priority == Priority.PIPELINED)
+                && inputOverdrafts.containsKey(account)
+                && inputOverdrafts.get(account) + byteCount <= MAX_INPUT_OVERDRAFT_BYTES
+                && inputOverdraftBytes + byteCount <= targetBytes / 16 * 3) {
+            extendInputOverdraft(account, byteCount);
+            return true;
+        } else if (priority.isRequired() && (overdraftHolder == null || overdraftHolder.equals(account))) {
+            extendOverdraft(account, byteCount, priority);
             return true;
         } else if (!priority.canWait()) {
             evictInactiveHolder(account, priority == Priority.CALL ? account.getGrantedBytes() : 0);
@@ -158,10 +193,14 @@ public final class CreditPool {
     }
 
     /** Passes {@code byteCount} to {@link CreditAccount#deliverGrant} later, unless the account closes first. */
-    synchronized void addWaiter(CreditAccount account, long byteCount, boolean mayUseReserve) {
-        waiters.addAccount(account, byteCount);
+    synchronized void addWaiter(CreditAccount account, long byteCount, Priority priority, boolean mayUseReserve) {
+        waiters.addAccount(account, byteCount, priority);
         if (mayUseReserve) {
-            reserveWaiters.addAccount(account, byteCount);
+            reserveWaiters.addAccount(account, byteCount, priority);
+        } else if (priority == Priority.REQUIRED_INPUT
+                && byteCount <= MAX_INPUT_OVERDRAFT_BYTES
+                && !inputOverdrafts.containsKey(account)) {
+            inputWaiters.addAccount(account, byteCount, priority);
         }
         serveWaiters();
     }
@@ -171,12 +210,17 @@ public final class CreditPool {
         grantedBytes += byteCount;
     }
 
+    synchronized void addUnreservedBytes(long deltaBytes) {
+        unreservedBytes += deltaBytes;
+    }
+
     synchronized void releaseBytes(CreditAccount account, long byteCount) {
         grantedBytes -= byteCount;
         if (account.equals(overdraftHolder)) {
             overdraftBytes = Math.max(0, overdraftBytes - byteCount);
         }
-        if (overdraftBytes == 0 || overdraftBytes <= computeFreeBytes(Priority.REQUIRED)) {
+        reduceInputOverdraft(account, byteCount);
+        if (overdraftBytes == 0 || overdraftBytes <= computeFreeBytes(overdraftPriority)) {
             overdraftBytes = 0;
             overdraftHolder = null;
         }
@@ -185,7 +229,7 @@ public final class CreditPool {
 
     synchronized void setInactive(CreditAccount account, boolean isInactive) {
         if (isInactive) {
-            inactiveHolders.addAccount(account, 0);
+            inactiveHolders.addAccount(account, 0, Priority.REQUIRED);
             serveWaiters();
         } else {
             inactiveHolders.removeAccount(account);
@@ -204,8 +248,7 @@ public final class CreditPool {
     }
 
     synchronized void removeAccount(CreditAccount account, long spareBytes) {
-        waiters.removeAccount(account);
-        reserveWaiters.removeAccount(account);
+        removeWaiter(account);
         inactiveHolders.removeAccount(account);
         if (account.equals(evictedAccount)) {
             evictedAccount = null;
@@ -221,15 +264,20 @@ public final class CreditPool {
             grantedBytes += waiter.requestedBytes;
             endWait(waiter);
         }
+        while (!inputWaiters.isEmpty() && inputOverdraftBytes + MAX_INPUT_OVERDRAFT_BYTES <= targetBytes / 16 * 2) {
+            Entry waiter = inputWaiters.largestFirst.getFirst();
+            extendInputOverdraft(waiter.account, waiter.requestedBytes);
+            endWait(waiter);
+        }
         while (!waiters.isEmpty()) {
             Entry waiter = waiters.largestFirst.getFirst();
             if (overdraftHolder == null) {
                 waiter = waiters.oldestFirst.firstEntry().getValue();
             }
-            if (waiter.requestedBytes <= computeFreeBytes(Priority.REQUIRED)) {
+            if (waiter.requestedBytes <= computeFreeBytes(waiter.priority)) {
                 grantedBytes += waiter.requestedBytes;
             } else if (overdraftHolder == null) {
-                extendOverdraft(waiter.account, waiter.requestedBytes);
+                extendOverdraft(waiter.account, waiter.requestedBytes, waiter.priority);
             } else {
                 evictInactiveHolder(waiter.account, 0);
                 return;
@@ -239,12 +287,38 @@ public final class CreditPool {
     }
 
     private void endWait(Entry waiter) {
-        waiters.removeAccount(waiter.account);
-        reserveWaiters.removeAccount(waiter.account);
+        removeWaiter(waiter.account);
         waiter.account.deliverGrant(waiter.requestedBytes);
     }
 
-    private void extendOverdraft(CreditAccount account, long byteCount) {
+    private void removeWaiter(CreditAccount account) {
+        waiters.removeAccount(account);
+        reserveWaiters.removeAccount(account);
+        inputWaiters.removeAccount(account);
+    }
+
+    private void extendInputOverdraft(CreditAccount account, long byteCount) {
+        inputOverdrafts.merge(account, byteCount, Long::sum);
+        inputOverdraftBytes += byteCount;
+        grantedBytes += byteCount;
+    }
+
+    /** The rest becomes ordinary credit if the pool has that much free. */
+    private void reduceInputOverdraft(CreditAccount account, long releasedBytes) {
+        Long owedBytes = inputOverdrafts.isEmpty() ? null : inputOverdrafts.remove(account);
+        if (owedBytes != null) {
+            inputOverdraftBytes -= owedBytes;
+            if (owedBytes > releasedBytes && computeFreeBytes(Priority.REQUIRED_INPUT) < 0) {
+                inputOverdrafts.put(account, owedBytes - releasedBytes);
+                inputOverdraftBytes += owedBytes - releasedBytes;
+            }
+        }
+    }
+
+    private void extendOverdraft(CreditAccount account, long byteCount, Priority priority) {
+        if (overdraftHolder == null || priority == Priority.REQUIRED_INPUT) {
+            overdraftPriority = priority;
+        }
         overdraftHolder = account;
         overdraftBytes += byteCount;
         grantedBytes += byteCount;
@@ -264,6 +338,7 @@ public final class CreditPool {
 
     private long computeFreeBytes(Priority priority) {
         return (priority.canWait() ? targetBytes : maxBytes) / 16 * priority.poolSixteenths
-                - (grantedBytes - overdraftBytes);
+                - (grantedBytes - overdraftBytes - inputOverdraftBytes)
+                - (priority.isRequired() || priority == Priority.RESERVE ? 0 : unreservedBytes);
     }
 }

@@ -4,6 +4,8 @@ package io.shardgate.router.memory;
 public enum Priority {
     /** Input that could also wait in the socket. */
     READ_AHEAD(8),
+    /** Input that must be read before a command may run. It waits like {@link #REQUIRED}, but leaves a part of the pool for running it. */
+    REQUIRED_INPUT(10),
     /** A command whose connection has earlier commands or replies in progress, and tries again after those. */
     PIPELINED(11),
     /**
@@ -24,6 +26,11 @@ public enum Priority {
 
     Priority(int poolSixteenths) {
         this.poolSixteenths = poolSixteenths;
+    }
+
+    /** Returns whether a failed reservation waits in the pool. */
+    boolean isRequired() {
+        return this == REQUIRED || this == REQUIRED_INPUT;
     }
 
     /** Returns whether the failure of a reservation costs only time. */

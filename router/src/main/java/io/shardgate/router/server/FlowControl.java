@@ -6,7 +6,8 @@ import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.Priority;
 
 /**
- * Decides how much of a connection's input the router reads. Invariant: beyond one small buffer, it reads only with credit.
+ * Decides how much of a connection's input the router reads. Invariant: beyond one small buffer, it reads only with credit, and
+ * input that could wait in the socket never takes the credit that commands need in order to run.
  *
  * <p>A blocking client writes its whole pipeline before it reads, and resends all of it after a timeout or a close. So the router keeps
  * reading while such a client's replies wait, and past the pipeline limit it refuses the remaining commands.
@@ -20,6 +21,12 @@ final class FlowControl {
     /** A connection that holds more input gets no overdraft for reading ahead, which keeps that near the size of one reply. */
     private static final long MAX_OVERDRAFT_INPUT_BYTES = 48 << 20;
 
+    /**
+     * The first reservation of the search for a close. Most pipelines end within it, so many connections can search at once. The rest is
+     * reserved as a whole, because a part of it would prove nothing.
+     */
+    private static final long FIRST_REQUIRED_INPUT_BYTES = 1 << 20;
+
     private final Environment environment;
     private final CreditAccount account;
     private final ClientConnection connection;
@@ -29,7 +36,7 @@ final class FlowControl {
     private final ClientActivity activity;
     private final SocketBacklog backlog = new SocketBacklog();
 
-    /** The input up to this offset has credit. It is reserved at once, because a part of it would prove nothing. */
+    /** The input up to this offset has credit. */
     private long reservedInputOffset;
 
     /** Whether no file could take the queued input, which prevents that reservation. */
@@ -56,8 +63,14 @@ final class FlowControl {
         reserveRequiredInput();
         return input.getQueuedBytes() == 0
                 || getReservedBytes() > 0
-                || (input.getQueuedBytes() < getMaxQueuedBytes()
-                        && account.ensureCredit(SMALL_BUFFER_BYTES, selectPriority()));
+                || (input.getQueuedBytes() < getMaxQueuedBytes() && ensureReadAheadCredit());
+    }
+
+    /** Spare credit is the rest of what a command has taken at a higher priority, so the queue must not grow by it. */
+    private boolean ensureReadAheadCredit() {
+        return input.getQueuedBytes() + SMALL_BUFFER_BYTES <= CreditAccount.ALLOWANCE_BYTES
+                ? account.ensureCredit(SMALL_BUFFER_BYTES, selectPriority())
+                : account.ensurePoolCredit(SMALL_BUFFER_BYTES, selectPriority());
     }
 
     /** Returns the credit for the required input that has not arrived. */
@@ -72,10 +85,10 @@ final class FlowControl {
 
     /** Returns the size of the next read. */
     int reserveReadBuffer(int preferredBytes) {
-        boolean hasCredit = preferredBytes <= SMALL_BUFFER_BYTES
-                || preferredBytes <= input.getSpareBytes() + getReservedBytes()
+        long coveredBytes = Math.max(SMALL_BUFFER_BYTES, input.getSpareBytes() + getReservedBytes());
+        boolean hasCredit = preferredBytes <= coveredBytes
                 || (connection.isAuthenticated() && account.ensureCredit(preferredBytes, selectPriority()));
-        return hasCredit ? preferredBytes : SMALL_BUFFER_BYTES;
+        return hasCredit ? preferredBytes : (int) coveredBytes;
     }
 
     void recordRead(int byteCount, boolean hasEmptiedSocket) {
@@ -113,19 +126,24 @@ final class FlowControl {
     }
 
     private void reserveRequiredInput() {
-        long requiredOffset = connection.getRequiredInputOffset();
+        long requiredOffset = Math.min(connection.getRequiredInputOffset(), computeMaxReservedOffset());
         long missingBytes = requiredOffset - Math.max(reservedInputOffset, input.getReceivedBytes());
         if (missingBytes <= 0 || ensureInputCredit(missingBytes)) {
             reservedInputOffset = requiredOffset;
             hasSpillFailed = false;
-        } else if (input.getQueuedBytes() >= MAX_OVERDRAFT_INPUT_BYTES && !hasSpillFailed) {
+        } else if (input.getQueuedBytes() >= FIRST_REQUIRED_INPUT_BYTES && !hasSpillFailed) {
             input.spillInput(isSpilled -> hasSpillFailed = !isSpilled);
         }
     }
 
+    private long computeMaxReservedOffset() {
+        long firstEndOffset = input.getParsedBytes() + FIRST_REQUIRED_INPUT_BYTES;
+        return input.getReceivedBytes() < firstEndOffset ? firstEndOffset : Long.MAX_VALUE;
+    }
+
     private boolean ensureInputCredit(long byteCount) {
         if (input.getQueuedBytes() < MAX_OVERDRAFT_INPUT_BYTES) {
-            return byteCount <= MAX_PIPELINE_BYTES && account.ensureCredit(byteCount, Priority.REQUIRED);
+            return byteCount <= MAX_PIPELINE_BYTES && account.ensureCredit(byteCount, Priority.REQUIRED_INPUT);
         }
         return byteCount <= getMaxPipelineBytes() - input.getQueuedBytes()
                 && account.ensureCredit(byteCount, Priority.ARRIVING);
@@ -147,7 +165,7 @@ final class FlowControl {
 
     private Priority selectPriority() {
         if (input.getQueuedBytes() == 0) {
-            return connection.isMultiplexed() ? Priority.CALL_INPUT : Priority.PIPELINED;
+            return connection.isMultiplexed() ? Priority.CALL_INPUT : Priority.READ_AHEAD;
         }
         return activity.isBlocked() && !connection.isMultiplexed() ? Priority.ARRIVING : Priority.READ_AHEAD;
     }

@@ -46,6 +46,7 @@ final class RequestReader {
     private final Runnable progressListener;
     private final RespRequestParser parser = new RespRequestParser();
     private final SpillFiles spillFiles;
+    private final int recordBytes;
     private final InputQueue buffers = new InputQueue();
     private long receivedBytes;
     private long parsedBytes;
@@ -75,8 +76,10 @@ final class RequestReader {
             ClientConnection connection,
             ReplyBuffer output,
             SpillFiles spillFiles,
+            int recordBytes,
             Runnable progressListener) {
         this.spillFiles = spillFiles;
+        this.recordBytes = recordBytes;
         this.environment = environment;
         this.account = account;
         this.connection = connection;
@@ -105,18 +108,24 @@ final class RequestReader {
         return parsedBytes;
     }
 
-    /** Returns the memory that is used or reserved for all input that has not become a command yet. */
+    /** Returns the part of the queued input that one TLS record may have delivered without credit. */
+    long getUnreservedBytes() {
+        return Math.min(getQueuedBytes(), recordBytes);
+    }
+
+    /** Returns the memory that is used or reserved for all other input that has not become a command yet. */
     long getBufferedBytes() {
         long incompleteBytes = getIncompleteBytes();
         return workerRequestBytes
                 + Math.max(
-                        getQueuedBytes() + incompleteBytes,
+                        getQueuedBytes() - getUnreservedBytes() + incompleteBytes,
                         incompleteBytes < MIN_RESERVING_REQUEST_BYTES ? 0 : reservedBytes);
     }
 
-    /** Returns how much more input the credit of the incomplete request covers. */
+    /** Returns how much more input the credit of the incomplete request covers. It covers no input that may follow that request. */
     long getSpareBytes() {
-        return getBufferedBytes() - workerRequestBytes - getQueuedBytes() - getIncompleteBytes();
+        long spareBytes = getBufferedBytes() - workerRequestBytes - getIncompleteBytes();
+        return Math.max(0, Math.min(spareBytes, parser.getMissingContentBytes()) - getQueuedBytes());
     }
 
     /** Returns whether further commands may follow without further input. */

@@ -104,7 +104,14 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         output = new ReplyBuffer(channel, server.getChannelBufferLimit());
         account = new CreditAccount(server.getPool(), this);
         connection = connectionFactory.apply(loop.router(), this);
-        input = new RequestReader(environment, account, connection, output, server.getSpillFiles(), this::deferService);
+        input = new RequestReader(
+                environment,
+                account,
+                connection,
+                output,
+                server.getSpillFiles(),
+                server.getSettings().getRecordBytes(),
+                this::deferService);
         replyDelay = new ReplyDelay(environment, connection, input, output, this::deferService);
         activity = new ClientActivity(
                 channel, account, connection, input, output, new ConnectionTimer(environment, this::deferService));
@@ -230,6 +237,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     @Override
     public long measureBufferedBytes() {
         return input.getBufferedBytes() + flowControl.getReservedBytes() + output.getUsedBytes();
+    }
+
+    @Override
+    public long measureUnreservedBytes() {
+        return input.getUnreservedBytes();
     }
 
     @Override

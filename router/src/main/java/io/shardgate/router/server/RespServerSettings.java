@@ -22,8 +22,16 @@ public record RespServerSettings(
     /** One record of the largest size, and the state of its session. */
     private static final int TLS_BUFFER_BYTES = 30 << 10;
 
+    /** The buffer of one decrypted record. */
+    private static final int TLS_RECORD_BYTES = 18 << 10;
+
     public RespServerSettings(int maxConnectionCount, long maxBufferedBytes, Duration writeTimeout) {
         this(maxConnectionCount, maxBufferedBytes, maxBufferedBytes, writeTimeout, 0);
+    }
+
+    /** Returns how much input the smallest read may deliver beyond its own size. */
+    int getRecordBytes() {
+        return Math.min(tlsBufferBytes, TLS_RECORD_BYTES);
     }
 
     public static RespServerSettings createDefault() {

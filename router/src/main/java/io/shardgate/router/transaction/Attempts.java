@@ -14,7 +14,10 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.RetainedReplies;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ final class Attempts {
     private static final int MAX_TIMEOUT_MILLIS = 16_000;
     private static final int PRIORITY_RANDOM_BITS = 12;
     private static final int MAX_BACKOFF_SHIFT = 5;
+    private static final long SHARE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
     /**
      * The outcome of the first phase.
@@ -44,13 +48,13 @@ final class Attempts {
     final TransactionResolver resolver;
     final ShardRequest request;
     final TransactionPlan plan;
+    final RetainedReplies retained;
     private final long startNanos;
     private final long priority;
 
     private long minTimeMillis;
     private int timeoutMillis = MIN_TIMEOUT_MILLIS;
     private int retryCount;
-    private long retainedBytes;
 
     Attempts(TransactionContext context, TransactionResolver resolver, ShardRequest request, TransactionPlan plan) {
         this.context = context;
@@ -59,6 +63,12 @@ final class Attempts {
         this.plan = plan;
         Environment environment = context.environment();
         startNanos = environment.getNanoTime();
+        RequestOrigin origin = request.origin();
+        retained = new RetainedReplies(
+                environment,
+                origin == null
+                        ? CreditAccount.createUnlimited()
+                        : origin.credit().getAccount());
 
         // The time of the request ID keeps the priority over the retries of a client.
         long nowMillis = environment.getWallClockMillis();
@@ -99,9 +109,14 @@ final class Attempts {
         scheduleRetry(suggestedMillis > 0, nextAttempt);
     }
 
-    /** Runs {@code nextAttempt} after a random delay. {@code wasReported} is false after a mere conflict. */
+    /** Runs {@code nextAttempt} after a random delay, and not while its replies would be dropped again. {@code wasReported} is false after a mere conflict. */
     void scheduleRetry(boolean wasReported, Runnable nextAttempt) {
         Environment environment = context.environment();
+        long waitEndNanos = request.deadlineNanos() - SHARE_CHECK_INTERVAL_NANOS;
+        if (retained.isShareUsedUp() && environment.getNanoTime() - waitEndNanos < 0) {
+            environment.scheduleTask(SHARE_CHECK_INTERVAL_NANOS, () -> scheduleRetry(wasReported, nextAttempt));
+            return;
+        }
         if (wasReported) {
             // With a fixed timeout, every attempt between distant or slow groups would be aborted.
             timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis);
@@ -131,19 +146,17 @@ final class Attempts {
             return result.withReply(RespWriter.encodeError(Limits.formatSizeError(
                     "one slot's reply in a transaction", byteCount, Limits.MAX_TXN_PART_REPLY_BYTES)));
         }
-        addRetainedBytes(byteCount);
+        retained.addBytes(byteCount);
         return result;
     }
 
     void releaseResults() {
-        addRetainedBytes(-retainedBytes);
+        retained.endRound();
     }
 
-    private void addRetainedBytes(long deltaBytes) {
-        retainedBytes += deltaBytes;
-        if (request.origin() != null) {
-            request.origin().credit().getAccount().addBytes(deltaBytes);
-        }
+    /** Counts the retained replies for the group of the part at {@code partIndex}, which may drop them. */
+    void awaitPart(int partIndex) {
+        retained.awaitGroup(() -> context.routes().getShard(context.computeShardId(plan.getKey(partIndex))).groupId);
     }
 
     private final class VoteCollector {
@@ -160,6 +173,7 @@ final class Attempts {
             this.firstPartIndex = firstPartIndex;
             this.callback = callback;
             votes = new CallResult[plan.parts().size() - firstPartIndex];
+            retained.setDropListener(() -> Arrays.fill(votes, null));
         }
 
         void sendPrepares() {
@@ -177,11 +191,10 @@ final class Attempts {
             if (!result.isError() || CommitCommands.isRetryError(result.reply())) {
                 lockedKeys.add(plan.getKey(firstPartIndex + voteIndex));
             }
-            if (!result.isError()) {
-                votes[voteIndex] = retainResult(
-                        result.withReply(RespValues.splitArray(result.reply()).getFirst()));
-            } else if (failure == null || CommitCommands.isRetryError(failure.reply())) {
+            if (result.isError() && (failure == null || CommitCommands.isRetryError(failure.reply()))) {
                 failure = result;
+            } else if (failure == null) {
+                retainVote(voteIndex, result);
             }
             if (failure != null) {
                 lockedKeys.forEach(key -> resolver.dropIntent(key, attempt.attemptId(), _ -> {}));
@@ -189,6 +202,17 @@ final class Attempts {
             }
             if (++resultCount == votes.length) {
                 callback.accept(new Votes(attempt, failure == null ? List.of(votes) : List.of(), failure));
+            }
+        }
+
+        /** The votes wait for the next participant, and then for the home. Dropping them ends the attempt like a conflict. */
+        private void retainVote(int voteIndex, CallResult result) {
+            votes[voteIndex] = retainResult(
+                    result.withReply(RespValues.splitArray(result.reply()).getFirst()));
+            int awaitedIndex = Arrays.asList(votes).indexOf(null);
+            awaitPart(awaitedIndex < 0 ? 0 : firstPartIndex + awaitedIndex);
+            if (retained.isDropped()) {
+                failure = result.withReply(CommitCommands.encodeRetryError(0));
             }
         }
     }

@@ -42,12 +42,12 @@ final class ReadTransaction {
         if (attempts.getRetryCount() >= firstLockingRetry) {
             attempts.prepareParts(0, this::handleVotes);
         } else {
-            readParts(plan.parts()::get, this::validateReads);
+            readParts(plan.parts()::get, true, this::validateReads);
         }
     }
 
     private void validateReads(List<CallResult> reads) {
-        readParts(partIndex -> createValidation(partIndex, reads.get(partIndex).sequence()), validations -> {
+        readParts(partIndex -> createValidation(partIndex, reads.get(partIndex).sequence()), false, validations -> {
             if (validations.stream().allMatch(result -> Arrays.equals(result.reply(), RespValues.EMPTY_ARRAY))) {
                 completeTransaction(reads, validations.getFirst());
             } else {
@@ -65,17 +65,39 @@ final class ReadTransaction {
     }
 
     /** Ends the transaction instead of calling {@code resultHandler} if a part gets no reply from a node. */
-    private void readParts(IntFunction<DataCommand> commands, Consumer<List<CallResult>> resultHandler) {
+    private void readParts(
+            IntFunction<DataCommand> commands, boolean mayDrop, Consumer<List<CallResult>> resultHandler) {
+        CallResult[] results = new CallResult[plan.parts().size()];
+        attempts.retained.setDropListener(() -> Arrays.fill(results, null));
         PartResults.collectResults(
-                plan.parts().size(),
-                (receiver, partIndex) -> attempts.context.submitPart(
-                        attempts.request,
-                        commands.apply(partIndex),
-                        result -> receiver.accept(attempts.retainResult(result))),
-                results -> results.stream()
-                        .filter(result -> result.sequence() == NO_SEQUENCE)
+                results.length,
+                (receiver, partIndex) ->
+                        attempts.context.submitPart(attempts.request, commands.apply(partIndex), result -> {
+                            retainPart(results, partIndex, result, mayDrop);
+                            receiver.accept(
+                                    result.sequence() == NO_SEQUENCE ? result : result.withReply(RespValues.OK));
+                        }),
+                outcomes -> outcomes.stream()
+                        .filter(outcome -> outcome.sequence() == NO_SEQUENCE)
                         .findFirst()
-                        .ifPresentOrElse(callback, () -> resultHandler.accept(results)));
+                        .ifPresentOrElse(callback, () -> {
+                            attempts.retained.endWait();
+                            if (attempts.retained.isDropped()) {
+                                attempts.scheduleRetry(false, this::startAttempt);
+                            } else {
+                                resultHandler.accept(List.of(results));
+                            }
+                        }));
+    }
+
+    private void retainPart(CallResult[] results, int partIndex, CallResult result, boolean mayDrop) {
+        if (!attempts.retained.isDropped()) {
+            results[partIndex] = attempts.retainResult(result);
+            int awaitedIndex = Arrays.asList(results).indexOf(null);
+            if (mayDrop && awaitedIndex >= 0) {
+                attempts.awaitPart(awaitedIndex);
+            }
+        }
     }
 
     private void handleVotes(Attempts.Votes outcome) {

@@ -47,11 +47,13 @@ class CommandFuzzTest {
             RecordingClient client = new RecordingClient(fixture.router);
             for (int index = 0; index < COMMANDS_PER_CONNECTION; index++) {
                 String command = String.join(" ", FuzzCommands.createCommand(inputs, COMMANDS));
+                String immediateOutput = client.sendCommands(command);
+                // A worker thread answers CLIENT LIST and CLIENT KILL.
+                fixture.environment.advanceMillis(1);
                 // RespValues reads only the null of RESP3.
-                byte[] reply = client.sendCommands(command)
+                byte[] reply = (immediateOutput + client.takeOutput())
                         .replaceAll("[$*]-1\r\n", "_\r\n")
                         .getBytes(ISO_8859_1);
-                fixture.environment.runDeferredTasks();
                 if (reply.length == 0) {
                     assertThat(fixture.takeRequests()).as(command).isNotEmpty();
                     forwardedCount++;

@@ -47,7 +47,10 @@ class DiagnosisCommandsTest {
                 "CLIENT LIST ID"
             })
     void refusesInvalidArguments(String command) {
-        assertThat(client.sendCommands(command)).startsWith("-ERR ");
+        String immediateOutput = client.sendCommands(command);
+        fixture.environment.advanceMillis(1);
+
+        assertThat(immediateOutput + client.takeOutput()).startsWith("-ERR ");
     }
 
     private void executeWrite(long durationMillis) {

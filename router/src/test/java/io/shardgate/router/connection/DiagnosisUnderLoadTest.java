@@ -8,6 +8,9 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.diagnosis.HotTags;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
+import io.shardgate.router.memory.ManualOwner;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +23,7 @@ class DiagnosisUnderLoadTest {
 
     private final RouterFixture fixture = new RouterFixture();
     private int listingCount;
+    private int replyCount;
 
     /** Each tag gets three pipelines in a second. */
     @Test
@@ -45,11 +49,12 @@ class DiagnosisUnderLoadTest {
 
     /** A listing takes time in proportion to all connections, during which the event loop serves no other client. */
     @Test
-    @ExpectedFailure("the listings that were built in one iteration of the event loop")
     void concurrentClientListsDoNotEachBuildAListingAtOnce() {
         ClientChannel channel = new ClientChannel() {
             @Override
-            public void writeBytes(byte[] bytes) {}
+            public void writeBytes(byte[] bytes) {
+                replyCount++;
+            }
 
             @Override
             public void closeChannel() {}
@@ -68,7 +73,32 @@ class DiagnosisUnderLoadTest {
 
         assertThat(listingCount)
                 .as("the listings that were built in one iteration of the event loop")
-                .isLessThan(50);
+                .isZero();
+        for (int expectedCount = 1; expectedCount <= 1_000; expectedCount++) {
+            fixture.environment.advanceMillis(1);
+            assertThat(List.of(listingCount, replyCount)).containsOnly(expectedCount);
+        }
+    }
+
+    @Test
+    void clientListWithoutCreditIsBuiltOnlyOnceMore() {
+        CreditPool pool = new CreditPool(16 << 20);
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        RecordingClient client = new RecordingClient(fixture.router, pool);
+        client.clients = Collections.nCopies(1_000, client.connection.getInfo());
+        client.queueCommands("CLIENT LIST", "PING");
+        for (int round = 0; round < 20; round++) {
+            if (round == 10) {
+                assertThat(client.takeOutput()).isEmpty();
+                holder.closeAccount();
+            }
+            client.serviceConnection();
+            fixture.environment.advanceMillis(1);
+        }
+
+        assertThat(client.takeOutput()).hasLineCount(1_003).endsWith("resp=2\n\r\n+PONG\r\n");
+        assertThat(client.listingCount).isEqualTo(2);
+        assertThat(pool.getGrantedBytes()).isZero();
     }
 
     private void runPipeline(RecordingClient client, String command) {

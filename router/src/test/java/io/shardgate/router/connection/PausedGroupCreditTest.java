@@ -1,17 +1,21 @@
 package io.shardgate.router.connection;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.Priority;
-import io.shardgate.testing.ExpectedFailure;
+import io.shardgate.testing.FakeEnvironment.SentMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Group 0, with the hash tag "b", never answers. Its waiting commands must leave memory for the reads of group 1. */
+/** Group 0, with the hash tag "b", is paused. Its waiting commands must leave memory for the reads of group 1. */
 class PausedGroupCreditTest {
     private static final String READ_DESCRIPTION = "the answered reads of the healthy group";
     private static final String LOGIN = "GET {a}:inventory";
@@ -20,16 +24,48 @@ class PausedGroupCreditTest {
     private final RouterFixture fixture = new RouterFixture();
     private final CreditPool pool = new CreditPool(16 << 20);
     private final List<RecordingClient> clients = new ArrayList<>();
+    private final List<SentMessage<DataRequest>> unansweredRequests = new ArrayList<>();
+    private boolean isPaused = true;
+    private String partValue = formatValue(200_000);
 
-    @Test
-    @ExpectedFailure(READ_DESCRIPTION)
-    void finishedPartsOfWaitingMgetsLeaveCreditForAnotherGroup() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MGET {a}:profiles {b}:profile",
+                "TXN 2 GET {a}:profiles 2 GET {b}:profile",
+                "TXN 2 GETDEL {b}:profile 2 GET {a}:profiles"
+            })
+    void finishedPartsOfWaitingCommandsLeaveCreditForAnotherGroup(String command) {
+        List<RecordingClient> waiters = new ArrayList<>();
         for (int index = 0; index < 150; index++) {
-            connectClient().queueCommands("MGET {a}:profiles {b}:profile");
-            serveHealthyGroup(2);
+            waiters.add(connectClient());
+            waiters.getLast().queueCommands(command);
+            serveGroups(2);
         }
 
         assertLoginsAreAnswered(1);
+        assertThat(pool.getGrantedBytes()).isLessThan(pool.getMaxBytes() / 4);
+        assertAnsweredAfterResume(waiters);
+    }
+
+    @Test
+    void mgetThatExceedsThePoolAloneLeavesCreditForAnotherGroup() {
+        partValue = formatValue(20_000_000);
+        RecordingClient waiter = connectClient();
+        waiter.queueCommands("MGET {a}:profiles {b}:profile");
+        serveGroups(100);
+
+        assertThat(pool.getGrantedBytes()).isLessThan(pool.getMaxBytes() / 4);
+        assertAnsweredAfterResume(List.of(waiter));
+    }
+
+    private void assertAnsweredAfterResume(List<RecordingClient> waiters) {
+        assertThat(waiters).allMatch(waiter -> waiter.takeOutput().isEmpty());
+        isPaused = false;
+        serveGroups(500);
+
+        assertThat(waiters).allMatch(waiter -> waiter.takeOutput().contains(partValue));
+        assertThat(pool.getGrantedBytes()).isZero();
     }
 
     @Test
@@ -53,7 +89,7 @@ class PausedGroupCreditTest {
                 Stream.generate(this::connectClient).limit(loginCount).toList();
         readers.forEach(reader -> reader.queueCommands(LOGIN));
 
-        serveHealthyGroup(200);
+        serveGroups(200);
 
         assertThat(readers.stream()
                         .filter(reader -> reader.takeOutput().equals(LOGIN_REPLY))
@@ -68,19 +104,32 @@ class PausedGroupCreditTest {
     }
 
     /** Each round takes 10 ms. */
-    private void serveHealthyGroup(int roundCount) {
+    private void serveGroups(int roundCount) {
         for (int round = 0; round < roundCount; round++) {
             clients.forEach(RecordingClient::serviceConnection);
-            fixture.takeRequests().stream()
-                    .filter(request -> request.message().shardId() == 1)
-                    .forEach(request -> fixture.sendReply(
-                            request,
-                            RouterFixture.formatCommand(request).equals(LOGIN)
-                                    ? LOGIN_REPLY
-                                    : "*1\r\n" + formatValue(200_000),
-                            1));
+            unansweredRequests.addAll(fixture.takeRequests());
+            unansweredRequests.removeIf(request -> {
+                boolean isAnswered = !isPaused || request.message().shardId() == 1;
+                if (isAnswered) {
+                    fixture.sendReply(request, formatReply(request), 1);
+                }
+                return isAnswered;
+            });
             fixture.environment.advanceMillis(10);
         }
+    }
+
+    private String formatReply(SentMessage<DataRequest> request) {
+        String value = request.message().shardId() == 1 ? partValue : formatValue(1);
+        return switch (new String(request.message().arguments()[0], US_ASCII)) {
+            case "GET" -> LOGIN_REPLY;
+            case "MGET" -> "*1\r\n" + value;
+            case "TXN" -> "*2\r\n:1\r\n*1\r\n" + value;
+            case "TXNPREPARE" -> "*1\r\n*2\r\n:1\r\n*1\r\n" + value;
+            case "TXNDECIDE" -> "*1\r\n*2\r\n:1\r\n*2\r\n" + value + partValue;
+            case "TXNRESOLVE" -> ":1\r\n";
+            default -> "*0\r\n";
+        };
     }
 
     private static String formatValue(int byteCount) {

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.diagnosis.ClientInfo;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.List;
 
 /** A client connection whose output is collected as text. */
 final class RecordingClient implements ClientChannel {
@@ -24,6 +26,8 @@ final class RecordingClient implements ClientChannel {
     long receiveBufferBytes;
     final ManualOwner owner;
     long inputAgeNanos;
+    List<ClientInfo> clients = List.of();
+    int listingCount;
 
     /** If positive, the router has read all input, of which this much follows the queued commands. */
     long readAheadBytes;
@@ -136,6 +140,12 @@ final class RecordingClient implements ClientChannel {
     @Override
     public CreditAccount getCreditAccount() {
         return owner.account;
+    }
+
+    @Override
+    public List<ClientInfo> listClients() {
+        listingCount++;
+        return clients;
     }
 
     @Override

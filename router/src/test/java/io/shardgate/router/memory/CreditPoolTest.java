@@ -135,6 +135,37 @@ class CreditPoolTest {
         createHolder(30);
     }
 
+    @Test
+    void useBeyondTheCreditPermitsNoFurtherUse() {
+        ManualOwner.exhaustPool(pool);
+        CreditAccount account = new ManualOwner(pool).account;
+
+        account.addBytes(CreditAccount.ALLOWANCE_BYTES + 1);
+        account.settleCredit();
+
+        assertThat(account.reserveBytes(1, PIPELINED)).isFalse();
+    }
+
+    @Test
+    void tlsRecordsLeaveTheCreditForRunningTheirCommands() {
+        createHolder(30);
+        CreditAccount account = new CreditAccount(pool, new CreditAccount.Owner() {
+            @Override
+            public long measureUnreservedBytes() {
+                return pool.getMaxBytes();
+            }
+
+            @Override
+            public void executeTask(Runnable task) {}
+        });
+        account.settleCredit();
+
+        assertThat(account.reserveBytes(MEBIBYTE, Priority.READ_AHEAD)).isFalse();
+        assertThat(account.reserveBytes(MEBIBYTE, REQUIRED)).isTrue();
+        account.closeAccount();
+        assertThat(pool.getGrantedBytes()).isEqualTo(30 * MEBIBYTE);
+    }
+
     private ManualOwner createHolder(int mebibytes) {
         ManualOwner owner = new ManualOwner(pool);
         assertThat(owner.account.reserveBytes(mebibytes * MEBIBYTE, REQUIRED)).isTrue();
