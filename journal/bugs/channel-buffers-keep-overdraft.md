@@ -11,6 +11,6 @@ An evicted connection also gives up the overdraft if at most 32 KiB of it remain
 
 Rejected by reasoning: taking the bytes back out of Netty's buffer, where they may be TLS records, and passing the overdraft on whatever remains, which bounds no memory.
 
-**Cost.** While that quarter is used, large replies need one system call for each 4 KiB; this was not measured. Queued input below 512 KiB, and finished replies behind a started command, still cannot be spilled.
+**Cost.** While that quarter is used, large replies need one system call for each 4 KiB; this was not measured. Queued input, and finished replies behind a started command, were [fixed later](paused-clients-keep-input.md).
 
 **Tests.** `ConnectionLifetimeTest.servesALargeReadWhileManyClientsWithWritesDoNotRead` and `CreditPoolTest.evictedConnectionDoesNotKeepTheOverdraftForItsLastUnit`.

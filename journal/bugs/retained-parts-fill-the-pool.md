@@ -15,8 +15,11 @@
 
 Each further round of a command may use one more share, so every command ends.
 
+**The same mistake in pipelines.** The replies behind a command for a down group counted toward no share either. They filled the pool while the reserve for healthy groups stayed closed.
+All credit of a connection with a stalled request now counts toward opening it (`CreditAccount.recordStall`), and a pipelined reply that exceeds its prediction cannot take it.
+
 **Rejected.** Counting these bytes with the group's requests would deadlock, because the replies wait for those requests. A timer alone lets 1,000 such commands a second fill the pool before it fires.
 
 **Cost.** A command's parts can be read more than once, also without a fault if over an eighth of the pool waits for one slow group.
 
-**Tests.** `PausedGroupCreditTest.finishedPartsOfWaitingCommandsLeaveCreditForAnotherGroup`, whose `MGET` was an expected failure, and `mgetThatExceedsThePoolAloneLeavesCreditForAnotherGroup`.
+**Tests.** `PausedGroupCreditTest.finishedPartsOfWaitingCommandsLeaveCreditForAnotherGroup`, whose `MGET` was an expected failure, and the other tests of that class.

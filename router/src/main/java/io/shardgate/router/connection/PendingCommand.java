@@ -41,6 +41,9 @@ final class PendingCommand {
     /** Whether other clients needed its memory before it started. It then fails without waiting for its client. */
     boolean isEvicted;
 
+    /** Whether other clients need the memory of the replies behind this started command. It then finishes without waiting for its client. */
+    boolean isBlockingEviction;
+
     /** The number of earlier commands of the connection. */
     long index;
 

@@ -92,7 +92,9 @@ final class PipelineCredit {
 
         @Override
         public Priority getPriority() {
-            return replies.isOldest(command) && channel.getUnsentBytes() == 0 ? Priority.REQUIRED : Priority.PIPELINED;
+            return replies.isOldest(command) && (channel.getUnsentBytes() == 0 || command.isBlockingEviction)
+                    ? Priority.REQUIRED
+                    : Priority.PIPELINED;
         }
 
         @Override
@@ -102,7 +104,7 @@ final class PipelineCredit {
             }
             long usedBytes = account.getCommandBytes() + channel.getUnsentBytes() + byteCount;
             return isReplyArriving
-                    ? usedBytes <= MAX_ARRIVING_BYTES && account.reserveBytes(byteCount, Priority.ARRIVING)
+                    ? usedBytes <= MAX_ARRIVING_BYTES && account.reserveBytes(byteCount, Priority.ARRIVING_REPLY)
                     : usedBytes <= CONNECTION_WINDOW_BYTES && account.reserveBytes(byteCount, Priority.PIPELINED);
         }
 

@@ -67,8 +67,11 @@ final class ReplyQueue {
         return null;
     }
 
-    /** Makes each command that has not started end in {@code error}, and releases its request. */
+    /** Makes each command that has not started end in {@code error}, and releases its request. The oldest started one may finish. */
     void evictWaitingCommands(CallResult error) {
+        if (!commands.isEmpty()) {
+            commands.element().isBlockingEviction = true;
+        }
         for (PendingCommand command : commands) {
             if (command.action != null && !command.isStarted && !command.isBatched) {
                 command.isEvicted = true;

@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.router.memory.CreditAccount;
@@ -31,6 +32,7 @@ final class ReplyReservation {
     private int arrivedBytes;
 
     private boolean isTooLarge;
+    private boolean isStalled;
 
     ReplyReservation(RoutedRequest request, @Nullable RequestOrigin origin) {
         this.request = request;
@@ -94,6 +96,17 @@ final class ReplyReservation {
         return reserveReply(messageBytes - MAX_ENVELOPE_BYTES);
     }
 
+    /** Must be repeated while the request waits for its group, because the connection's credit changes. */
+    void recordWait(long nowNanos) {
+        if (credit != null
+                && request.isOrdered
+                && request.admittingGroup != null
+                && nowNanos - request.startNanos >= StallDetector.MIN_STALL_NANOS) {
+            isStalled = true;
+            credit.getAccount().recordStall(request.admittingGroup.route.groupId());
+        }
+    }
+
     boolean hasGroupBytes() {
         return groupBytes > 0;
     }
@@ -104,7 +117,11 @@ final class ReplyReservation {
             if (groupBytes > 0) {
                 credit.getAccount().getPool().releaseGroupBytes(groupId, groupBytes);
             }
+            if (isStalled) {
+                credit.getAccount().endStall();
+            }
         }
+        isStalled = false;
         reservedBytes = 0;
         groupBytes = 0;
     }

@@ -90,6 +90,7 @@ public final class RequestMonitor {
         long nowNanos = environment.getNanoTime();
         requests.visitRequests(request -> {
             request.recordWait(nowNanos);
+            request.reservation.recordWait(nowNanos);
             Node node = request.findNode();
             if (dispatcher.endIfDue(request, nowNanos)) {
                 return;

@@ -38,6 +38,11 @@ public final class CreditAccount {
     private long detachedBytes;
     private long grantedBytes;
     private long unreservedBytes;
+    private int stalledGroupId;
+
+    /** The credit that the pool counts for {@link #stalledGroupId}. */
+    private long stalledBytes;
+
     private boolean isWaiting;
     private boolean isInactive;
     private boolean isClosed;
@@ -145,6 +150,23 @@ public final class CreditAccount {
         if (byteCount != unreservedBytes) {
             pool.addUnreservedBytes(byteCount - unreservedBytes);
             unreservedBytes = byteCount;
+        }
+    }
+
+    /** Reports that the connection's replies wait for a stalled request to {@code groupId}, so that all of its credit is due to that group. */
+    public void recordStall(int groupId) {
+        if (groupId != stalledGroupId || grantedBytes != stalledBytes) {
+            endStall();
+            stalledGroupId = groupId;
+            stalledBytes = grantedBytes;
+            pool.addStalledBytes(groupId, stalledBytes);
+        }
+    }
+
+    public void endStall() {
+        if (stalledBytes > 0) {
+            pool.addStalledBytes(stalledGroupId, -stalledBytes);
+            stalledBytes = 0;
         }
     }
 

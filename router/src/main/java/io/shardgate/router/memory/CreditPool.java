@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,9 @@ public final class CreditPool {
     private final AccountQueue inactiveHolders = new AccountQueue();
     private final Map<GroupKey, Long> bytesByGroup = new HashMap<>();
 
+    /** The credit of the connections that have a stalled request for each group. */
+    private final Map<Integer, Long> stalledBytesByGroup = new HashMap<>();
+
     /** See {@link RetainedReplies}. They do not limit the requests for the group, because they wait for those. */
     private final Map<Integer, Long> retainedBytesByGroup = new HashMap<>();
 
@@ -145,18 +149,27 @@ public final class CreditPool {
         return retainedBytesByGroup.merge(groupId, deltaBytes, Long::sum);
     }
 
+    synchronized void addStalledBytes(int groupId, long deltaBytes) {
+        stalledBytesByGroup.merge(groupId, deltaBytes, Long::sum);
+    }
+
     long getRetainedShareBytes() {
         return targetBytes / 16 * MIN_GROUP_SIXTEENTHS;
     }
 
-    /** Returns whether a request for {@code groupId} may use {@link Priority#RESERVE}: only other groups have used up their smallest share. */
+    /** Returns whether a request for {@code groupId} may use {@link Priority#RESERVE}: only other groups have used up their smallest share, with requests or stalled connections. */
     public synchronized boolean isReserveOpen(int groupId) {
         if (computeFreeBytes(Priority.PIPELINED) > 0) {
             return false;
         }
-        List<Integer> fullGroupIds = bytesByGroup.entrySet().stream()
-                .filter(entry -> entry.getValue() >= computeShareBytes(entry.getKey(), MIN_GROUP_SIXTEENTHS))
-                .map(entry -> entry.getKey().groupId)
+        List<Integer> fullGroupIds = Stream.concat(
+                        bytesByGroup.entrySet().stream()
+                                .filter(entry ->
+                                        entry.getValue() >= computeShareBytes(entry.getKey(), MIN_GROUP_SIXTEENTHS))
+                                .map(entry -> entry.getKey().groupId),
+                        stalledBytesByGroup.entrySet().stream()
+                                .filter(entry -> entry.getValue() >= getRetainedShareBytes())
+                                .map(Map.Entry::getKey))
                 .toList();
         return !fullGroupIds.isEmpty() && !fullGroupIds.contains(groupId);
     }
@@ -172,7 +185,7 @@ public final class CreditPool {
                     case READ_AHEAD, REQUIRED_INPUT, PIPELINED, REQUIRED ->
                         waiters.isEmpty() || waiters.largestFirst.getFirst().getExcessBytes() > 0;
                     case CALL -> (account.getGrantedBytes() + byteCount) / MAX_CALL_BYTES_PER_FREE_BYTE <= freeBytes;
-                    case RESERVE, ARRIVING, CALL_INPUT -> true;
+                    case RESERVE, ARRIVING_REPLY, ARRIVING, CALL_INPUT -> true;
                 };
         if (isAvailable) {
             grantedBytes += byteCount;

@@ -13,9 +13,11 @@ public enum Priority {
      * required credit.
      */
     RESERVE(13),
+    /** The part of a {@link #PIPELINED} command's reply that exceeds its prediction, and can be requested again. */
+    ARRIVING_REPLY(12),
     /** The only way for a connection to progress. Such a reservation waits in the pool, and is always granted in the end. */
     REQUIRED(12),
-    /** A reply that is already arriving, or the input of a client that reads only after it has written its whole pipeline. */
+    /** The input of a client that reads only after it has written its whole pipeline. */
     ARRIVING(14),
     /** A {@code CALL}, which cannot wait. A connection gets at most three times what remains free, so none takes all. */
     CALL(16),

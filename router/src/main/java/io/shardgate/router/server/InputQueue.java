@@ -3,14 +3,16 @@ package io.shardgate.router.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.router.memory.CreditAccount;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The input of one connection that the parser has not seen. Its beginning may be in {@link SpillFiles}; its last buffer never is. */
+/** The input of one connection that the parser has not seen. Its beginning may be in {@link SpillFiles}. */
 final class InputQueue {
-    private static final int SPILL_CHUNK_BYTES = 64 << 10;
+    /** A chunk cannot be spilled again, so a connection's allowance covers it. */
+    private static final int SPILL_CHUNK_BYTES = CreditAccount.ALLOWANCE_BYTES / 2;
 
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
     private final ArrayDeque<SpillFiles.Spill> spills = new ArrayDeque<>(0);
@@ -27,7 +29,7 @@ final class InputQueue {
     }
 
     boolean isEmpty() {
-        return buffers.isEmpty();
+        return buffers.isEmpty() && spills.isEmpty() && spillChunk == null;
     }
 
     /** Returns whether {@link #getFirstBuffer} has to wait for {@link #spillBuffers}. */
@@ -38,7 +40,7 @@ final class InputQueue {
     /** Takes ownership of {@code input}. It first fills the previous buffer, so that a long queue wastes no memory. */
     void appendBuffer(ByteBuf input) {
         ByteBuf last = buffers.peekLast();
-        if (last != null && last.isWritable()) {
+        if (last != null && last.isWritable() && !isSpilling) {
             last.writeBytes(input, Math.min(last.writableBytes(), input.readableBytes()));
             input.discardReadBytes();
         }
@@ -74,10 +76,9 @@ final class InputQueue {
         first.release();
     }
 
-    /** Moves all but the last of several buffers to a file, and tells {@code callback} whether that has succeeded. */
+    /** Moves the buffers, of which there must be one, to a file, and tells {@code callback} whether that has succeeded. */
     void spillBuffers(Environment environment, SpillFiles files, Consumer<Boolean> callback) {
-        List<ByteBuf> spilled =
-                buffers.stream().limit(buffers.size() - 1).map(ByteBuf::retain).toList();
+        List<ByteBuf> spilled = buffers.stream().map(ByteBuf::retain).toList();
         isSpilling = true;
         files.spillRanges(environment, spilled.stream().map(ByteBuf::nioBuffer).toList(), spill -> {
             isSpilling = false;

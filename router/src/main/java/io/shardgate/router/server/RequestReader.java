@@ -144,9 +144,13 @@ final class RequestReader {
         buffers.appendBuffer(input);
     }
 
-    /** Starts to move the queued input to a file, unless that is in progress. {@code callback} gets whether it has succeeded. */
+    boolean canSpillInput() {
+        return !buffers.isSpilling() && getQueuedBytes() > CreditAccount.ALLOWANCE_BYTES;
+    }
+
+    /** Starts to move the queued input to a file, if {@link #canSpillInput}. {@code callback} gets whether it has succeeded. */
     void spillInput(Consumer<Boolean> callback) {
-        if (!buffers.isSpilling()) {
+        if (canSpillInput()) {
             buffers.spillBuffers(environment, spillFiles, isSpilled -> {
                 callback.accept(isSpilled);
                 progressListener.run();

@@ -270,7 +270,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 connection.evictWaitingCommands();
             }
             input.evictIncompleteInput();
-            endEviction();
+            if (input.canSpillInput()) {
+                input.spillInput(_ -> endEviction());
+            } else {
+                endEviction();
+            }
         }
     }
 

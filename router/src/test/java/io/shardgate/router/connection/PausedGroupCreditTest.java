@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.Priority;
 import io.shardgate.testing.FakeEnvironment.SentMessage;
@@ -59,6 +60,58 @@ class PausedGroupCreditTest {
         assertAnsweredAfterResume(List.of(waiter));
     }
 
+    /** The saves stay below the share of their group, but take the rest of the pool and the overdraft. */
+    @Test
+    void repliesBehindWaitingCommandsLeaveCreditForAnotherGroup() {
+        for (int index = 0; index < 150; index++) {
+            connectClient().queueCommands("GET {b}:profile", LOGIN, LOGIN, LOGIN);
+            serveGroups(4);
+        }
+        sendSaves(7);
+
+        assertLoginsAreAnswered(1);
+    }
+
+    @Test
+    void unexpectedlyLargeRepliesBehindWaitingCommandsLeaveTheReserve() {
+        partValue = formatValue(500_000);
+        for (int index = 0; index < 15; index++) {
+            connectClient().queueCommands("GET {b}:profile", "MGET {a}:profiles");
+        }
+        clients.forEach(RecordingClient::serviceConnection);
+        assertThat(connectClient().owner.account.reserveBytes(7 << 20, Priority.REQUIRED))
+                .isTrue();
+        serveGroups(30);
+
+        assertThat(pool.getGrantedBytes()).isLessThanOrEqualTo(pool.getMaxBytes() / 4 * 3);
+    }
+
+    @Test
+    void evictionReleasesTheRepliesBehindACommandThatWaitsForItsPausedClient() {
+        RecordingClient client = connectClient();
+        client.unsentBytes = 20 << 20;
+        client.sendCommands(LOGIN, "ECHO " + "x".repeat(1_000_000));
+        serveGroups(2);
+        assertThat(pool.getGrantedBytes()).isGreaterThan(1_000_000 - CreditAccount.ALLOWANCE_BYTES);
+
+        client.connection.evictWaitingCommands();
+        serveGroups(2);
+
+        assertThat(client.takeOutput()).startsWith(LOGIN_REPLY + "$1000000");
+        assertThat(pool.getGrantedBytes()).isZero();
+    }
+
+    private void sendSaves(int saveCount) {
+        String save = "SET {b}:save " + "x".repeat(250_000);
+        for (int index = 0; index < saveCount; index++) {
+            RecordingClient writer = connectClient();
+            if (writer.owner.account.ensureCredit(save.length(), Priority.REQUIRED)) {
+                writer.sendCommands(save);
+                writer.serviceConnection();
+            }
+        }
+    }
+
     private void assertAnsweredAfterResume(List<RecordingClient> waiters) {
         assertThat(waiters).allMatch(waiter -> waiter.takeOutput().isEmpty());
         isPaused = false;
@@ -71,14 +124,7 @@ class PausedGroupCreditTest {
     @Test
     void burstOfReadsThatExceedsTheReserveDoesNotWaitForThePausedGroup() {
         assertLoginsAreAnswered(1);
-        String save = "SET {b}:save " + "x".repeat(250_000);
-        for (int index = 0; index < 100; index++) {
-            RecordingClient writer = connectClient();
-            if (writer.owner.account.ensureCredit(save.length(), Priority.REQUIRED)) {
-                writer.sendCommands(save);
-                writer.serviceConnection();
-            }
-        }
+        sendSaves(100);
         assertLoginsAreAnswered(1);
 
         assertLoginsAreAnswered(100);

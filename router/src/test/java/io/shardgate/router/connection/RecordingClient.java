@@ -26,6 +26,7 @@ final class RecordingClient implements ClientChannel {
     long receiveBufferBytes;
     final ManualOwner owner;
     long inputAgeNanos;
+    long unsentBytes;
     List<ClientInfo> clients = List.of();
     int listingCount;
 
@@ -80,6 +81,11 @@ final class RecordingClient implements ClientChannel {
     @Override
     public boolean hasUnsentOutput() {
         return hasUnsentOutput;
+    }
+
+    @Override
+    public long getUnsentBytes() {
+        return unsentBytes;
     }
 
     @Override

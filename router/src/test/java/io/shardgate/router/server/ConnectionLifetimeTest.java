@@ -174,6 +174,26 @@ class ConnectionLifetimeTest {
     }
 
     @Test
+    void evictionMovesTheQueuedInputOfAPausedClientToAFile() throws Exception {
+        byte[] reply = new RespWriter().writeBulkString(new byte[20 << 20]).takeBytes();
+        RespServerSettings smallPool = new RespServerSettings(10, 4 << 20, Duration.ofMinutes(10));
+        try (ServerFixture fixture = new ServerFixture(smallPool, null, 20_000)) {
+            fixture.publishReplyingGroup(reply);
+            // All unread replies can then be spilled.
+            fixture.server.getChannelBufferLimit().addBytes(Integer.MAX_VALUE);
+            Socket client = fixture.connectClient();
+            assertThat(readFirstByte(client, "GETDEL save\r\n")).isEqualTo('$');
+            writeText(client, ("ECHO " + "x".repeat(1_000) + "\r\n").repeat(100));
+
+            evictClient(fixture.server.getPool(), 0);
+
+            client.getInputStream().skipNBytes(reply.length - 1);
+            assertThat(readLines(client).limit(200).filter("x".repeat(1_000)::equals))
+                    .hasSize(100);
+        }
+    }
+
+    @Test
     void skipsTheSavesThatWaitForAPausedClientAndTheirUnlock() throws Exception {
         byte[] reply = new RespWriter().writeBulkString(new byte[20 << 20]).takeBytes();
         try (ServerFixture fixture = new ServerFixture(settings, null, 1_500)) {

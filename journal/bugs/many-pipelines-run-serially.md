@@ -1,0 +1,33 @@
+# Thousands of pipelines ran one at a time
+
+**Found by** an independent model tester of overload.
+
+**Symptom.** 3,000 clients each sent 150 writes of 500 bytes to a router of 230 MiB. With TLS it served about 200 a second, against 8,000 for 100 connections.
+
+**Causes.** Each of these alone left only the holder of the overdraft running:
+
+| Cause | Fix |
+|---|---|
+| Read-ahead used the rest of a unit that a command had taken, so input filled the commands' part of the pool | It needs its own credit from the first half of the pool, and so does a read beyond the current value |
+| Use without credit was charged in whole units, whose rest permitted more use. TLS connections grew that way without credit. | It is charged exactly |
+| A TLS record cannot be read in part, and one for each connection exceeded the pool | Those records do not reduce the credit for running their commands |
+| A wait for memory is a stall, after which a connection [searches its input for a close](../close-behind-unread-input.md). That reserved over 16 MiB, which only the overdraft could grant, for 100 ms. | The first reservation is 1 MiB, and leaves a part of the pool to commands. A connection that has to wait for the rest moves its input to a file. |
+| Commands that each waited for that search held the whole pool | Several connections get a small overdraft for the search and their commands, up to 3/16 of the pool |
+
+**Measured.** Writes in 25 s, of at most 450,000, in single runs with all processes on four cores of a busy host:
+
+| Cumulative | 500 bytes, TLS | Without TLS | 5,000 bytes, TLS | Without TLS |
+|---|---|---|---|---|
+| Before | 14,669 | 47,425 | | |
+| The first and third fix | 57,710 | 68,079 | 8,546 | 15,081 |
+| The second, and searches in steps of 256 KiB at the commands' priority | 18,373 | 59,944 | 51,015 | 23,159 |
+| The fourth instead of those steps | 406,285 | 450,000 | 14,270 | 13,586 |
+| The fifth, for four connections | | | 36,179 | 31,751 |
+| The fifth, limited by bytes | | | 45,498 | 48,933 |
+| 100 connections | | | 80,724 | |
+
+The steps failed because their input filled the pool, and the overdraft went to the oldest waiter, which held nothing. Giving every second overdraft to the largest holder did not help with 5,000 bytes, and was removed.
+
+**Cost.** The pool can be exceeded by 3/16 more, which is under 5% of `--memory`. While it is over half full, requests with many small arguments are read 2 KiB at a time.
+
+**Tests.** `ManyPipelinesTest`, `CreditPoolTest.useBeyondTheCreditPermitsNoFurtherUse` and `tlsRecordsLeaveTheCreditForRunningTheirCommands`.
