@@ -437,6 +437,14 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [An upgrade right after an election ended the routers of the earlier release](upgrade-overlooks-routers.md)
 - [A client without a secret ended a coordinator](zookeeper-client-port.md)
 - [One peer could fill a coordinator's log](zookeeper-log-flood.md)
+- [The certificate alert ended when the certificate expired](certificate-alert-ended-at-expiry.md)
+- [A root certificate's expiry was not reported beside its intermediate one](root-expiry-behind-trusted-intermediate.md)
+- [No alert saw a follower that was late in applying the log](apply-lag-had-no-alert.md)
+- [The restart procedure never ended for a spare](spare-was-never-ready.md)
+- [`MEMORY USAGE` and `large-keys` failed on the largest hashes](memory-usage-refused-largest-hashes.md)
+- [`hot-keys` missed tags whose writes were pipelined](hot-keys-missed-pipelined-writes.md)
+- [A certificate chain in another order was refused without its cause](certificate-chain-order.md)
+- [With TLS, coordinators whose host names end in a dot formed no quorum](coordinator-host-with-final-dot.md)
 
 ## Tests
 

@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: 'A follower of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind.'
 
+      - alert: ShardgateMemberLag
+        expr: shardgate_coordinator_max_lag_seconds > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'A member, which `shardgate status` names, is {{ $value | humanizeDuration }} behind.'
+
       - alert: ShardgateApplyLag
         expr: shardgate_unapplied_entries > 20000
         for: 2m
@@ -218,7 +225,11 @@ groups:
           summary: '{{ $labels.instance }} has {{ $value }} unresolved transactions, which `shardgate status` lists.'
 
       - alert: ShardgateCertificateExpiring
-        expr: shardgate_certificate_remaining_seconds < 14 * 86400
+        # An expired certificate makes the scrapes fail, so the alert continues while they do.
+        expr: |
+          shardgate_certificate_remaining_seconds < 14 * 86400
+          or (max without (alertname, alertstate, severity) (ALERTS{alertname="ShardgateCertificateExpiring"})
+            and on (job, instance) up == 0)
         labels: {severity: warning}
         annotations:
-          summary: 'A TLS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.'
+          summary: 'A TLS certificate of {{ $labels.instance }} expires within 14 days, or has expired.'

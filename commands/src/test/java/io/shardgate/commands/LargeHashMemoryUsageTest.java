@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.row.RowNumbers;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.Limits;
-import io.shardgate.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +19,6 @@ class LargeHashMemoryUsageTest {
 
     /** Writing a million fields takes over 10 s, so the test raises only the count in the hash's head. */
     @Test
-    @ExpectedFailure("TOOLARGE hash of")
     void memoryUsageMeasuresAHashThatIsTooLargeForOneReply() {
         Stream<String> pairs =
                 IntStream.range(0, STORED_FIELD_COUNT).boxed().flatMap(index -> Stream.of(index.toString(), "1"));

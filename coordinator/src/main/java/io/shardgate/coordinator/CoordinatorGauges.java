@@ -25,6 +25,10 @@ final class CoordinatorGauges {
                         "Groups that cannot commit a write",
                         elected -> elected.countGroups(group -> !ReportedHealth.isCommitting(group))),
                 new Gauge(
+                        "max_lag_seconds",
+                        "The largest lag of a running member",
+                        elected -> elected.getMaxLagMillis() / 1e3),
+                new Gauge(
                         "backup_age_seconds",
                         "Age of a running backup's last restore point",
                         elected -> elected.getBackups().getAgeMillis() / 1e3),

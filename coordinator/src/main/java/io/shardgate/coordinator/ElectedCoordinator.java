@@ -283,6 +283,14 @@ final class ElectedCoordinator {
         return state.getGroups().values().stream().filter(filter).count();
     }
 
+    long getMaxLagMillis() {
+        return state.getNodes().values().stream()
+                .filter(node -> node.isRunning() && state.findGroupOf(node.getId()) != null)
+                .mapToLong(node -> node.lag.getLagMillis())
+                .max()
+                .orElse(0);
+    }
+
     int countRunningMoves() {
         return tracker.countRunningMoves();
     }

@@ -96,7 +96,7 @@ public final class CoordinatorProcess extends ServerProcess {
                     "a coordinator with TLS needs a certificate, a key and a CA file: " + tls);
         }
         return new ZooKeeperSettings.TlsKeys(
-                PemFiles.readNormalizedText(tls.certificateFile(), PemFiles.CERTIFICATE_LABEL),
+                PemFiles.readChainText(tls.certificateFile()),
                 PemFiles.readNormalizedText(tls.keyFile(), PemFiles.KEY_LABEL),
                 PemFiles.readNormalizedText(tls.caFile(), PemFiles.CERTIFICATE_LABEL));
     }

@@ -3,8 +3,8 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedMetrics;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,11 +21,10 @@ class ApplyLagAlertTest {
     private final Scenario scenario = new Scenario(1, 1);
 
     @Test
-    @ExpectedFailure("the active lag alerts")
     void followerThatApplies15SecondsLateActivatesAnAlert() throws IOException {
         List<MatchResult> rules =
                 LAG_RULE.matcher(Files.readString(RULES_FILE)).results().toList();
-        assertThat(rules).isNotEmpty();
+        assertThat(rules).isNotEmpty().noneMatch(this::isActive);
         scenario.getAsyncFollower(0).injectLag(15 * Durations.SECOND, 0, 0);
 
         for (int writeCount = 0; writeCount < 300; writeCount++) {
@@ -40,7 +39,10 @@ class ApplyLagAlertTest {
     }
 
     private boolean isActive(MatchResult rule) {
-        return scenario.cluster.getGroupHosts(0).stream()
+        List<? extends Host> hosts = rule.group(1).startsWith("shardgate_coordinator_")
+                ? scenario.cluster.getCoordinators()
+                : scenario.cluster.getGroupHosts(0);
+        return hosts.stream()
                 .map(host -> (SimulatedMetrics) host.getProcess().getMetrics())
                 .anyMatch(metrics -> metrics.readGauge(rule.group(1)) > Long.parseLong(rule.group(2)));
     }

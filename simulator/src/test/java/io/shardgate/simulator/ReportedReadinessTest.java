@@ -45,7 +45,6 @@ class ReportedReadinessTest {
     }
 
     @Test
-    @ExpectedFailure("the readiness of a registered spare")
     void registeredSpareIsReady() {
         StorageHost spare = scenario.cluster.addStorageHost(0);
         spare.startProcess();
@@ -54,6 +53,19 @@ class ReportedReadinessTest {
                 .anyMatch(node -> node.nodeId().equals(spare.getNodeId()) && node.isRunning());
 
         assertThat(spare.isReady()).as("the readiness of a registered spare").isTrue();
+    }
+
+    @Test
+    void spareThatReachesNoCoordinatorIsNotReady() {
+        StorageHost spare = scenario.cluster.addStorageHost(0);
+        spare.startProcess();
+        scenario.runForMillis(5_000);
+        assertThat(spare.isReady()).isTrue();
+
+        scenario.network.cutLinks((sender, receiver) -> sender.equals(spare) || receiver.equals(spare));
+        scenario.runForMillis(5_000);
+
+        assertThat(spare.isReady()).isFalse();
     }
 
     private void assertReadinessMatchesWrite() {

@@ -109,6 +109,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     /** The last verdict of a coordinator, which compares the heartbeats of the members. */
     private boolean isLagging;
 
+    private boolean isSpare;
+
     RunningNode(NodeContext context, ObjectStore.Factory objectStores) {
         this.context = context;
         this.ticks = new TickTimer(context.environment(), this);
@@ -158,6 +160,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 && !data.member().isBlank()
                 && !repairs.isRebuilding()
                 && (moves != null || (roles.getRole() instanceof Follower && !isLagging));
+    }
+
+    boolean isRegisteredSpare() {
+        return isSpare && getClusterId() == 0 && coordinator.isReachable();
     }
 
     long getClusterId() {
@@ -237,6 +243,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         switch (message) {
             case HeartbeatAck ack -> {
                 isLagging = ack.isLagging();
+                isSpare = ack.isSpare();
                 heartbeats.setIntervalMillis(ack.heartbeatIntervalMillis());
                 reporter.setShardBase(ack.shardBase());
                 if (ack.contestedShardIds() != null) {

@@ -77,9 +77,9 @@ public final class StorageNode implements StateMachine {
         return requireNonNull(running).createHeartbeat(true);
     }
 
-    /** Returns whether the node is verified and in contact with its group. */
+    /** Returns whether the node is verified and in contact with its group, or is a registered spare. */
     public boolean isReady() {
-        return running != null && running.isReady();
+        return running != null && (running.isReady() || running.isRegisteredSpare());
     }
 
     public boolean isPrimary() {

@@ -11,7 +11,6 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.shardgate.acceptance.fixture.RunningCommand;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +36,7 @@ class CertificateAlertTest {
 
     private final int prometheusPort = Ports.reserveRange(1);
     private volatile boolean hasExpired;
+    private volatile int remainingSeconds = 1;
     private HttpServer target;
 
     @BeforeEach
@@ -53,8 +53,8 @@ class CertificateAlertTest {
     }
 
     @Test
-    @ExpectedFailure("the alert after the expiry")
-    void alertContinuesWhenTheExpiredCertificateMakesScrapesFail(@TempDir Path directory) throws IOException {
+    void alertContinuesUntilTheRenewalWhenTheExpiredCertificateMakesScrapesFail(@TempDir Path directory)
+            throws IOException {
         try (RunningCommand _ = startPrometheus(directory)) {
             waitForSeries(ALERT);
 
@@ -65,13 +65,17 @@ class CertificateAlertTest {
             waitForEvaluation();
 
             assertThat(querySeries(ALERT)).as("the alert after the expiry").isNotEmpty();
+
+            remainingSeconds = 365 * 86_400;
+            hasExpired = false;
+            waitForSeries("absent(" + ALERT + ")");
         }
     }
 
     /** After the expiry, the handshake of each scrape fails. */
     private void handleScrape(HttpExchange exchange) throws IOException {
         try (exchange) {
-            byte[] body = "shardgate_certificate_remaining_seconds 1\n".getBytes(UTF_8);
+            byte[] body = ("shardgate_certificate_remaining_seconds " + remainingSeconds + "\n").getBytes(UTF_8);
             exchange.getResponseHeaders().add("Content-Type", "text/plain; version=0.0.4");
             exchange.sendResponseHeaders(hasExpired ? 503 : 200, body.length);
             exchange.getResponseBody().write(body);

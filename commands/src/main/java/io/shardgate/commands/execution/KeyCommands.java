@@ -5,6 +5,7 @@ import io.shardgate.commands.keyspace.KeyScan;
 import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.StoredHash;
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -16,6 +17,10 @@ import java.util.Arrays;
 
 /** The commands on keys of any type. */
 final class KeyCommands {
+    private static final int MAX_MEASURED_FIELDS = Limits.MAX_LISTED_FIELDS;
+    /** Leaves space in the limit for the overhead of the rows, and for the last value. */
+    private static final int MAX_MEASURED_BYTES = Limits.MAX_READ_EXAMINED_BYTES / 4;
+
     private KeyCommands() {}
 
     /** Returns the number of keys that a scan has returned, where an empty page counts as one. */
@@ -78,14 +83,25 @@ final class KeyCommands {
             reply.writeValue(null);
             return;
         }
-        long[] byteCount = {entry.key().length};
-        if (entry.isHash()) {
-            new StoredHash(keyspace, entry)
-                    .visitFields((name, value) -> byteCount[0] += name.length + value.get().length);
-        } else {
-            byteCount[0] += StringCommands.measureValue(keyspace, entry);
+        long valueBytes = entry.isHash()
+                ? measureHash(new StoredHash(keyspace, entry))
+                : StringCommands.measureValue(keyspace, entry);
+        reply.writeInteger(entry.key().length + valueBytes);
+    }
+
+    /** Extrapolates for a very large hash. The order of a scan is independent of the sizes of the fields. */
+    private static long measureHash(StoredHash hash) {
+        long[] byteCount = {0};
+        if (!hash.isPaged()) {
+            hash.visitFields((name, value) -> byteCount[0] += name.length + value.get().length);
+            return byteCount[0];
         }
-        reply.writeInteger(byteCount[0]);
+        long[] fieldCount = {0};
+        hash.scanFields(0, (_, name, value) -> {
+            byteCount[0] += name.length + value.get().length;
+            return ++fieldCount[0] < MAX_MEASURED_FIELDS && byteCount[0] < MAX_MEASURED_BYTES;
+        });
+        return Math.round((double) byteCount[0] * hash.getFieldCount() / fieldCount[0]);
     }
 
     private static long countKeys(byte[][] arguments, Keyspace keyspace) {

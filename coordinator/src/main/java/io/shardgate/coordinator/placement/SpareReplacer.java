@@ -63,7 +63,7 @@ final class SpareReplacer {
     }
 
     List<Node> listSpares() {
-        return listNodesWithoutGroup(node -> node.getHeartbeat().clusterId() == 0);
+        return listNodesWithoutGroup(state::isSpare);
     }
 
     List<String> listWaitReasons() {

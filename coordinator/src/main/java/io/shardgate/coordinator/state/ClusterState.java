@@ -193,6 +193,10 @@ public final class ClusterState {
                 .toList();
     }
 
+    public boolean isSpare(Node node) {
+        return findGroupOf(node.getId()) == null && node.getHeartbeat().clusterId() == 0;
+    }
+
     public @Nullable Group findGroupOf(String nodeId) {
         return groupsByNodeId.get(nodeId);
     }

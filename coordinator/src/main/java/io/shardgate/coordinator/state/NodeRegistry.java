@@ -97,7 +97,8 @@ public final class NodeRegistry {
                     context.clock.getReading(),
                     contestedShardIds,
                     shardBase,
-                    computeHeartbeatIntervalMillis()));
+                    computeHeartbeatIntervalMillis(),
+                    state.isSpare(node)));
         }
     }
 

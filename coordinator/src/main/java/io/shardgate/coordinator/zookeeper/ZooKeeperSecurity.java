@@ -11,8 +11,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ final class ZooKeeperSecurity {
     static final String QUORUM_SERVER_PREFIX = "QuorumServer ";
 
     static final String QUORUM_LEARNER_PREFIX = "QuorumLearner ";
+
+    /** The tag of {@code iPAddress} in RFC 5280. */
+    private static final int IP_ADDRESS_NAME_TYPE = 7;
 
     private ZooKeeperSecurity() {}
 
@@ -80,6 +85,7 @@ final class ZooKeeperSecurity {
 
     /** Peers prove their identity with the cluster secret, so only servers present certificates. */
     static void configureTls(ZooKeeperSettings settings, ZooKeeperSettings.TlsKeys tls) throws IOException {
+        checkAdvertisedHost(settings, tls);
         Path keyStore = getKeyStorePath(settings);
         Files.deleteIfExists(keyStore);
         // A killed process of an earlier release leaves its key in this file.
@@ -102,6 +108,28 @@ final class ZooKeeperSecurity {
     /** Returns the file that joins the key and the certificates, as ZooKeeper requires. It exists while the store runs. */
     static Path getKeyStorePath(ZooKeeperSettings settings) {
         return settings.dataDirectory().resolve("zookeeper-keystore.p12");
+    }
+
+    /** Unlike the JDK, ZooKeeper compares a host name with its final dot, after it has tried the host's IP address. */
+    private static void checkAdvertisedHost(ZooKeeperSettings settings, ZooKeeperSettings.TlsKeys tls)
+            throws IOException {
+        String host = EnsembleMember.getAdvertisedMember(settings).host();
+        if (settings.externalConnectString() != null || !host.endsWith(".")) {
+            return;
+        }
+        try {
+            Collection<List<?>> names = PemReader.readCertificateChain(tls.certificateChain())
+                    .getFirst()
+                    .getSubjectAlternativeNames();
+            if (names == null
+                    || names.stream().noneMatch(name -> name.getFirst().equals(IP_ADDRESS_NAME_TYPE))) {
+                throw new IllegalArgumentException(
+                        "ZooKeeper cannot verify a certificate for the advertised host=" + host
+                                + ", which ends in a dot; omit the dot, or add the host's IP address to the certificate");
+            }
+        } catch (CertificateException e) {
+            throw new IOException("cannot read the names of the TLS certificate: " + e.getMessage(), e);
+        }
     }
 
     /** ZooKeeper's PEM reader knows no Ed25519 keys. The file's permissions protect the key, not its password. */

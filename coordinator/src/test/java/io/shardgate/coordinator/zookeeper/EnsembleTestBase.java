@@ -199,13 +199,17 @@ abstract class EnsembleTestBase {
     }
 
     TlsKeys createTlsKeys(String keyAlgorithm) throws Exception {
+        return createTlsKeys(keyAlgorithm, "ip:" + HOST);
+    }
+
+    TlsKeys createTlsKeys(String keyAlgorithm, String alternativeNames) throws Exception {
         Path keyStoreFile = directory.resolve("keys.p12");
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
                 "-keystore",
                 keyStoreFile.toString()));
         command.addAll(List.of(("-genkeypair -alias key -keyalg " + keyAlgorithm
-                        + " -dname CN=test -storepass password -ext san=ip:" + HOST)
+                        + " -dname CN=test -storepass password -ext san=" + alternativeNames)
                 .split(" ", -1)));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
         char[] password = "password".toCharArray();

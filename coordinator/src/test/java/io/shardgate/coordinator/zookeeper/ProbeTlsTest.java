@@ -2,6 +2,7 @@ package io.shardgate.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
 import java.io.IOException;
@@ -41,6 +42,24 @@ class ProbeTlsTest extends EnsembleTestBase {
                             .isInstanceOf(SSLHandshakeException.class));
             assertThat(callerAddresses).isEmpty();
         }
+    }
+
+    @Test
+    void refusesAnAdvertisedHostWithAFinalDotThatZooKeeperCannotVerify() throws Exception {
+        String address = "coordinator.test.:" + basePort;
+        ZooKeeperSettings settings = new ZooKeeperSettings(
+                directory,
+                HOST,
+                basePort,
+                address,
+                List.of(address),
+                null,
+                "secret",
+                createTlsKeys("EC", "dns:coordinator.test"));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ZooKeeperSecurity.configureTls(settings, settings.tls()))
+                .withMessageContainingAll("host=coordinator.test.", "ends in a dot");
     }
 
     private HistoryProbe startProbe(int index, TlsKeys tls) throws IOException {

@@ -142,6 +142,7 @@ public sealed interface ControlMessage extends Message {
      * @param contestedShardIds the shards that two groups claim, and that no node may serve; null keeps the node's list
      * @param shardBase to a primary, its term and the highest {@link Heartbeat#shardBaseIndex} that this coordinator accepts
      * @param heartbeatIntervalMillis the interval for a busy node without evidence of a failure; 0 for a heartbeat at every tick
+     * @param isSpare whether no group lists the node and its disk is empty, which an emptied member cannot tell by itself
      */
     @Tag(72)
     record HeartbeatAck(
@@ -150,7 +151,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(11) @Nullable ClockReading clock,
             @Tag(60) @Nullable List<Integer> contestedShardIds,
             @Tag(70) @Nullable LogPosition shardBase,
-            @Tag(71) long heartbeatIntervalMillis)
+            @Tag(71) long heartbeatIntervalMillis,
+            @Tag(840) boolean isSpare)
             implements ControlMessage {}
 
     /** Tells a process that asks to join which version of the member list its heartbeats must name. */

@@ -23,7 +23,8 @@ final class RequestRecorder {
     private final Diagnostics diagnostics;
 
     private long sampleCount;
-    private int requestsUntilSample = 1;
+    /** The number of commands before the next one to sample. */
+    private int sampleOffset;
 
     RequestRecorder(Environment environment, RoutingTable routes, Diagnostics diagnostics) {
         this.environment = environment;
@@ -36,13 +37,7 @@ final class RequestRecorder {
         if (origin == null) {
             return;
         }
-        if (--requestsUntilSample == 0) {
-            // Irregular intervals avoid aliasing with a client's pattern, and draw nothing from the environment's
-            // generator.
-            requestsUntilSample =
-                    1 + Math.floorMod(Long.hashCode(++sampleCount * GOLDEN_RATIO_BITS), 2 * MEAN_SAMPLE_INTERVAL - 1);
-            recordSample(request, origin.client(), nowNanos);
-        }
+        sampleCommands(request, origin.client(), nowNanos);
         if (nowNanos - request.startNanos >= SlowLog.MIN_DURATION_NANOS) {
             DataCommand command = request.shardRequest.command();
             long sendNanos = request.sendCount == 0 ? nowNanos : request.sendNanos;
@@ -62,23 +57,34 @@ final class RequestRecorder {
         }
     }
 
-    private void recordSample(RoutedRequest request, ClientInfo client, long nowNanos) {
+    private void sampleCommands(RoutedRequest request, ClientInfo client, long nowNanos) {
         DataCommand command = request.shardRequest.command();
+        // A pipeline's commands on one slot travel as the steps of one request.
+        boolean isBatch = command.type() == CommandType.SHARDEXEC;
+        int commandCount = isBatch ? command.steps().size() : 1;
+        while (sampleOffset < commandCount) {
+            recordSample(isBatch ? command.steps().get(sampleOffset) : command, request.shardId, client, nowNanos);
+            // Irregular intervals avoid aliasing with a client's pattern, and draw nothing from the environment's
+            // generator.
+            sampleOffset +=
+                    1 + Math.floorMod(Long.hashCode(++sampleCount * GOLDEN_RATIO_BITS), 2 * MEAN_SAMPLE_INTERVAL - 1);
+        }
+        sampleOffset -= commandCount;
+    }
+
+    private void recordSample(DataCommand command, int shardId, ClientInfo client, long nowNanos) {
         byte[] key = command.findFirstKey();
         if (key == null) {
             return;
         }
-        // A pipeline's commands on one slot travel as the steps of one request.
-        long commandCount = (long) MEAN_SAMPLE_INTERVAL
-                * (command.type() == CommandType.SHARDEXEC ? command.steps().size() : 1);
         diagnostics
                 .hotTags()
                 .addSample(
                         new TagLoad(
                                 new String(Slots.getHashTag(key), ISO_8859_1),
-                                request.shardId,
-                                request.isWrite ? 0 : commandCount,
-                                request.isWrite ? commandCount : 0,
+                                shardId,
+                                command.isWrite() ? 0 : MEAN_SAMPLE_INTERVAL,
+                                command.isWrite() ? MEAN_SAMPLE_INTERVAL : 0,
                                 client),
                         nowNanos);
     }

@@ -23,7 +23,6 @@ class DiagnosisUnderLoadTest {
 
     /** Each tag gets three pipelines in a second. */
     @Test
-    @ExpectedFailure("the writes per second of each hot tag")
     void hotTagsIncludeEveryTagWhoseWritesArePipelined() {
         RecordingClient client = new RecordingClient(fixture.router);
         for (int round = 0; round < 90; round++) {

@@ -1,5 +1,7 @@
 package io.shardgate.transport.security;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -15,7 +17,8 @@ public final class CertificatePath {
     private static final Comparator<X509Certificate> BY_EXPIRY = Comparator.comparing(CertificatePath::getExpiry);
 
     private final List<X509Certificate> certificates = new ArrayList<>();
-    private final @Nullable X509Certificate trustAnchor;
+    /** The trust anchor, and its issuers as far as they are trusted too. */
+    private final List<X509Certificate> trustedIssuers = new ArrayList<>();
 
     CertificatePath(List<X509Certificate> chain, List<X509Certificate> trustedCertificates) {
         X509Certificate next = chain.getFirst();
@@ -25,16 +28,39 @@ public final class CertificatePath {
             anchor = findIssuer(next, trustedCertificates);
             next = findIssuer(next, chain);
         }
-        trustAnchor = anchor;
+        while (anchor != null && !trustedIssuers.contains(anchor)) {
+            trustedIssuers.add(anchor);
+            anchor = findIssuer(anchor, trustedCertificates);
+        }
+    }
+
+    /** Returns the chain in the order that TLS needs: from the first certificate that has issued no other, through its issuers. */
+    static List<X509Certificate> sortChain(List<X509Certificate> certificates) {
+        List<X509Certificate> unusedCertificates =
+                certificates.stream().distinct().collect(toCollection(ArrayList::new));
+        Optional<X509Certificate> next = certificates.stream()
+                .filter(candidate -> certificates.stream()
+                        .noneMatch(other -> isNamedIssuer(candidate, other) && !isNamedIssuer(other, candidate)))
+                .findFirst()
+                .or(() -> certificates.stream().findFirst());
+        List<X509Certificate> chain = new ArrayList<>();
+        while (next.isPresent()) {
+            chain.add(next.get());
+            unusedCertificates.remove(next.get());
+            next = unusedCertificates.stream()
+                    .filter(candidate -> isNamedIssuer(candidate, chain.getLast()))
+                    .findFirst();
+        }
+        return chain;
     }
 
     public static Instant getExpiry(X509Certificate certificate) {
         return certificate.getNotAfter().toInstant();
     }
 
-    /** Includes the trust anchor, whose expiry the JDK ignores, but clients with OpenSSL do not. */
+    /** Includes the trusted issuers, whose expiry the JDK ignores, but clients with OpenSSL do not. */
     public X509Certificate getFirstToExpire() {
-        return Stream.concat(certificates.stream(), Stream.ofNullable(trustAnchor))
+        return Stream.concat(certificates.stream(), trustedIssuers.stream())
                 .min(BY_EXPIRY)
                 .orElseThrow();
     }
@@ -55,10 +81,14 @@ public final class CertificatePath {
 
     private static @Nullable X509Certificate findIssuer(X509Certificate certificate, List<X509Certificate> candidates) {
         return candidates.stream()
-                .filter(candidate -> candidate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+                .filter(candidate -> isNamedIssuer(candidate, certificate))
                 .filter(candidate -> isSignedBy(certificate, candidate))
                 .max(BY_EXPIRY)
                 .orElse(null);
+    }
+
+    private static boolean isNamedIssuer(X509Certificate issuer, X509Certificate certificate) {
+        return issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
     }
 
     private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {

@@ -12,9 +12,11 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -31,7 +33,28 @@ public final class PemFiles {
 
     /** Returns the blocks with {@code label} in the strict form that ZooKeeper requires. */
     public static String readNormalizedText(Path file, String label) {
-        return readBlocks(file, label).stream()
+        return formatBlocks(readBlocks(file, label), label);
+    }
+
+    /** Returns the certificate chain in order, and in the strict form that ZooKeeper requires. */
+    public static String readChainText(Path file) {
+        List<byte[]> blocks = new ArrayList<>();
+        for (X509Certificate certificate : readChain(file)) {
+            try {
+                blocks.add(certificate.getEncoded());
+            } catch (CertificateEncodingException e) {
+                throw new IllegalStateException("cannot encode a certificate of TLS file " + file, e);
+            }
+        }
+        return formatBlocks(blocks, CERTIFICATE_LABEL);
+    }
+
+    static List<X509Certificate> readChain(Path file) {
+        return CertificatePath.sortChain(readCertificates(file));
+    }
+
+    private static String formatBlocks(List<byte[]> blocks, String label) {
+        return blocks.stream()
                 .map(Base64.getMimeEncoder()::encodeToString)
                 .map(text -> "-----BEGIN " + label + "-----\n" + text + "\n-----END " + label + "-----\n")
                 .collect(Collectors.joining());

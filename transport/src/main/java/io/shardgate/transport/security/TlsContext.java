@@ -40,7 +40,7 @@ public final class TlsContext {
             serverContext = null;
             certificatePath = null;
         } else {
-            List<X509Certificate> chain = PemFiles.readCertificates(settings.certificateFile());
+            List<X509Certificate> chain = PemFiles.readChain(settings.certificateFile());
             certificatePath = new CertificatePath(
                     chain,
                     settings.caFile() == null
@@ -125,7 +125,7 @@ public final class TlsContext {
         if (file == null) {
             return;
         }
-        X509Certificate certificate = PemFiles.readCertificates(file).getFirst();
+        X509Certificate certificate = PemFiles.readChain(file).getFirst();
         SslContext context = buildContext(
                 SslContextBuilder.forClient()
                         .endpointIdentificationAlgorithm("HTTPS")

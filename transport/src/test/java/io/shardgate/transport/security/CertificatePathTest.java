@@ -1,9 +1,11 @@
 package io.shardgate.transport.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.transport.TestCertificates;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -56,6 +58,16 @@ class CertificatePathTest {
             assertThatThrownBy(() -> context.checkHostName(host))
                     .hasMessageContainingAll("host=" + host, "subject alternative");
         }
+    }
+
+    @Test
+    void servesAChainThatHasItsCertificateTwice() throws Exception {
+        TlsSettings settings = TestCertificates.createSettings(directory, "127.0.0.1");
+        Files.writeString(
+                settings.certificateFile(),
+                Files.readString(settings.certificateFile()).repeat(2));
+
+        assertThatNoException().isThrownBy(() -> new TlsContext(settings).checkHostName("127.0.0.1"));
     }
 
     private TlsSettings createSettings(String startDate) throws Exception {

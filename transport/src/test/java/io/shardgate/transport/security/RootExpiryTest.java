@@ -3,13 +3,19 @@ package io.shardgate.transport.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The certificates are valid for 5, 730 and 365 days from one date. The test does not depend on the current time. */
 class RootExpiryTest {
@@ -46,7 +52,6 @@ class RootExpiryTest {
             """;
 
     @Test
-    @ExpectedFailure("the subject of the first certificate to expire")
     void rootExpiresFirstAlthoughItsIntermediateCertificateIsTrustedToo() throws CertificateException {
         CertificatePath path = new CertificatePath(
                 List.of(parseCertificate(NODE), parseCertificate(INTERMEDIATE)),
@@ -55,6 +60,20 @@ class RootExpiryTest {
         assertThat(path.getFirstToExpire().getSubjectX500Principal())
                 .as("the subject of the first certificate to expire")
                 .hasToString("CN=root");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NIR", "NRI", "RIN", "INR", "NNIR", "NIIRN"})
+    void chainIsReadInTheOrderOfItsIssuers(String order, @TempDir Path directory) throws Exception {
+        Map<String, String> blocks = Map.of("N", NODE, "I", INTERMEDIATE, "R", ROOT);
+        Path file = Files.writeString(
+                directory.resolve("chain.crt"),
+                order.chars().mapToObj(Character::toString).map(blocks::get).collect(Collectors.joining()));
+
+        assertThat(PemFiles.readChain(file))
+                .containsExactly(parseCertificate(NODE), parseCertificate(INTERMEDIATE), parseCertificate(ROOT));
+        assertThat(PemFiles.readChainText(file).replaceAll("\\s", ""))
+                .isEqualTo((NODE + INTERMEDIATE + ROOT).replaceAll("\\s", ""));
     }
 
     private static X509Certificate parseCertificate(String pem) throws CertificateException {
