@@ -19,6 +19,7 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
@@ -112,9 +113,9 @@ public final class Coordinator implements StateMachine {
         return Optional.ofNullable(elected).map(ElectedCoordinator::getStatus);
     }
 
-    /** Returns whether an appointment would take the log of the sender of {@code heartbeat} as complete. Call it on the state machine's thread. */
-    public boolean hasCompleteLog(Heartbeat heartbeat) {
-        return elected != null && elected.hasCompleteLog(heartbeat);
+    /** Returns whether an appointment would take the log of {@code reply} as complete, beside its sender's {@code heartbeat}. Call it on the state machine's thread. */
+    public boolean hasCompleteLog(FenceReply reply, Heartbeat heartbeat) {
+        return elected != null && elected.hasCompleteLog(reply, heartbeat);
     }
 
     /**

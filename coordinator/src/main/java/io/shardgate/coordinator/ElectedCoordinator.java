@@ -270,9 +270,9 @@ final class ElectedCoordinator {
         return backups;
     }
 
-    boolean hasCompleteLog(Heartbeat heartbeat) {
+    boolean hasCompleteLog(FenceReply reply, Heartbeat heartbeat) {
         Group group = state.findGroupOf(heartbeat.nodeId());
-        return group != null && group.completeLogs.isComplete(heartbeat);
+        return group != null && group.completeLogs.isComplete(reply, heartbeat);
     }
 
     ClusterStatus getStatus() {

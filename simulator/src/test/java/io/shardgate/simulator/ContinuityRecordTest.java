@@ -5,7 +5,9 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.Coordinator;
 import io.shardgate.core.admin.AdminCommand.ResumeGroups;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -17,11 +19,13 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.disk.DiskOperation;
 import io.shardgate.simulator.disk.RecordLifetime;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +124,35 @@ class ContinuityRecordTest {
 
         primary.startProcess();
         assertWriteIsKept();
+    }
+
+    @Test
+    void lateFenceReplyOfAnOldDiskIsNotCompleteAfterItHasCaughtUp() {
+        DiskImage oldImage = follower.getImage().createCopy();
+        scenario.submitDeposit();
+        scenario.runForMillis(500);
+        follower.killProcess();
+        follower.replaceImage(oldImage);
+        Fault appendLoss = scenario.network.dropMessages(hasType(Append.class).and(Scenario.hasReceiver(follower)));
+        follower.startProcess();
+        scenario.runForMillis(1_000);
+        Predicate<Envelope> isLateReply = hasType(FenceReply.class).and(Scenario.hasSender(follower));
+        List<Envelope> lateReplies = scenario.recordMessages(isLateReply);
+        Fault replyHold = scenario.network.holdMessages(isLateReply);
+        scenario.cluster.runCommand(new SwitchPrimary(0, staleFollower.getNodeId()), AdminResult.class);
+        scenario.awaitFailover(primary);
+        appendLoss.endFault();
+        scenario.runUntil(follower::isVerified);
+        scenario.runForMillis(500);
+
+        replyHold.endFault();
+        scenario.runForMillis(500);
+
+        Coordinator coordinator =
+                (Coordinator) scenario.getElectedCoordinator().getProcess().getStateMachine();
+        assertThat(lateReplies)
+                .isNotEmpty()
+                .noneMatch(reply -> coordinator.hasCompleteLog((FenceReply) reply.message(), follower.getStatus()));
     }
 
     @Test

@@ -3,7 +3,9 @@ package io.shardgate.coordinator.state;
 import io.shardgate.coordinator.metadata.GroupRecord.CompleteLog;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import java.util.List;
@@ -57,7 +59,16 @@ public final class CompleteLogs {
         }
     }
 
-    public boolean isComplete(Heartbeat heartbeat) {
+    /** Returns whether the log that {@code reply} describes is complete. A heartbeat proves nothing about it once the log has grown since. */
+    public boolean isComplete(FenceReply reply, Heartbeat heartbeat) {
+        boolean hasGrown = heartbeat.term() >= reply.term()
+                && new LogPosition(heartbeat.lastTerm(), heartbeat.lastIndex())
+                                .compareTo(new LogPosition(reply.lastTerm(), reply.lastIndex()))
+                        > 0;
+        return reply.isVerified() || (!hasGrown && isComplete(heartbeat));
+    }
+
+    private boolean isComplete(Heartbeat heartbeat) {
         if (!isListed(heartbeat)) {
             return false;
         }

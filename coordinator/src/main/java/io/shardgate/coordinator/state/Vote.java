@@ -15,7 +15,7 @@ record Vote(FenceReply reply, boolean isComplete, @Nullable LogPosition missingL
     static Vote createVote(FenceReply reply, Heartbeat heartbeat, Group group) {
         return new Vote(
                 reply,
-                reply.isVerified() || group.completeLogs.isComplete(heartbeat),
+                group.completeLogs.isComplete(reply, heartbeat),
                 reply.isVerified() ? null : heartbeat.missingLogEnd());
     }
 

@@ -73,7 +73,7 @@ final class CompleteLogChecker implements NetworkObserver {
             if (heartbeat != null
                     && process != null
                     && process.getStateMachine() instanceof Coordinator coordinator
-                    && coordinator.hasCompleteLog(heartbeat)) {
+                    && coordinator.hasCompleteLog(reply, heartbeat)) {
                 checkLogEnd(reply, heartbeat);
             }
         }
