@@ -32,6 +32,12 @@ final class RocksErrors {
                 && (status.getCode() == Status.Code.Undefined || status.getSubCode() == Status.SubCode.NoSpace);
     }
 
+    /** Returns whether a write stop has refused a write, without any effect, and quoted an earlier compaction's ENOSPC. A failed flush has the code IOError. */
+    static boolean isWriteStoppedAfterFullVolume(RocksDBException failure) {
+        return hasCode(failure, Status.Code.Incomplete)
+                && String.valueOf(failure.getMessage()).contains("No space left on device");
+    }
+
     static boolean hasCode(RocksDBException failure, Status.Code code) {
         Status status = failure.getStatus();
         return status != null && status.getCode() == code;

@@ -9,6 +9,8 @@ import io.shardgate.core.row.RowTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class StoreWriter {
 
     /** Replaces that in an urgent batch. A fold waits for the disk, and 35 MB/s of appends would need 500 of them a second. */
     private static final int URGENT_MEAN_APPENDED_BYTES = 16 * MEAN_APPENDED_BYTES;
+
+    private static final long WRITE_STOP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final StoreContext context;
     private final RocksDB database;
@@ -60,7 +64,7 @@ final class StoreWriter {
         byte[] encodedBatch = WriteBatchEncoder.encodeBatch(prepareChanges(changes, sequence, isUrgent));
         prepareWrite(encodedBatch.length);
         try (WriteBatch batch = new WriteBatch(encodedBatch)) {
-            database.write(context.resources().getWriteOptions(), batch);
+            runWrite(() -> database.write(context.resources().getWriteOptions(), batch));
         }
         appliedSequence = sequence;
         lastWriteNanos = System.nanoTime();
@@ -99,9 +103,24 @@ final class StoreWriter {
         context.maintenance().provideFlushSpace();
     }
 
+    /** Waits while RocksDB has stopped writes. RocksDB does so itself only until a compaction has met ENOSPC, whose error stays set. */
+    private static void runWrite(StoreCalls.Operation write) throws RocksDBException {
+        while (true) {
+            try {
+                write.runOperation();
+                return;
+            } catch (RocksDBException e) {
+                if (!RocksErrors.isWriteStoppedAfterFullVolume(e)) {
+                    throw e;
+                }
+                LockSupport.parkNanos(WRITE_STOP_POLL_NANOS);
+            }
+        }
+    }
+
     private void writePart(byte[] key, byte[] value) throws RocksDBException {
         prepareWrite(key.length + value.length);
-        database.put(context.resources().getWriteOptions(), key, value);
+        runWrite(() -> database.put(context.resources().getWriteOptions(), key, value));
         sizes.markStale();
         context.maintenance().recordWrite(key.length + value.length);
     }

@@ -1,6 +1,7 @@
 package io.shardgate.disk.store;
 
 import static io.shardgate.disk.DiskFixtures.listFiles;
+import static io.shardgate.disk.DiskFixtures.listKeys;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -92,6 +93,36 @@ class BackgroundWorkTest extends InterceptorTestBase {
             writeRows(store, 200);
             assertThat(store.createCheckpoint()).isNotNull();
             assertThat(((RocksShardStore) store).getCompactor().compactStore()).isTrue();
+        }
+    }
+
+    @Test
+    void stoppedWriteWaitsAfterACompactionHasMetAFullVolume() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            RocksShardStore store = (RocksShardStore) fixture.catalog().openStore(STORE_ID);
+            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            causeCompaction(store);
+            interceptor.failLaterCalls(0, 1, FileInterceptor.ENOSPC, CallKind.WRITE);
+            fixture.catalog().adaptToSpace(AMPLE_SPACE);
+            waitForCompaction();
+            assertThat(interceptor.clearFault()).isOne();
+
+            interceptor.blockCalls(".sst", CallKind.SYNC);
+            CompletableFuture<Void> write;
+            try {
+                int memtableCount = fixture.catalog().getResources().getOpenOptions().maxWriteBufferNumber();
+                for (int index = 0; index < memtableCount; index++) {
+                    writeRows(store, 1);
+                    store.startFlush();
+                }
+                write = CompletableFuture.runAsync(() -> writeRows(store, 101));
+                await().during(Duration.ofSeconds(1)).until(() -> !write.isDone());
+            } finally {
+                interceptor.clearFault();
+            }
+
+            assertThat(write).succeedsWithin(TIMEOUT);
+            assertThat(listKeys(store)).contains("row-00000100");
         }
     }
 
