@@ -110,7 +110,8 @@ class BackgroundWorkTest extends InterceptorTestBase {
             interceptor.blockCalls(".sst", CallKind.SYNC);
             CompletableFuture<Void> write;
             try {
-                int memtableCount = fixture.catalog().getResources().getOpenOptions().maxWriteBufferNumber();
+                int memtableCount =
+                        fixture.catalog().getResources().getOpenOptions().maxWriteBufferNumber();
                 for (int index = 0; index < memtableCount; index++) {
                     writeRows(store, 1);
                     store.startFlush();
