@@ -189,7 +189,7 @@ final class MultiplexedCalls {
         long requestBytes = Arguments.estimateHeapBytes(arguments);
         // The age of a large request would include its own transfer.
         long ageNanos = requestBytes >= BULK_BYTES || stallGuard.isClientClosed() ? 0 : channel.getInputAgeNanos();
-        if (ageNanos > router.getSettings().getRequestTimeoutNanos() / MAX_INPUT_AGE_DIVISOR && hasInputBacklog()) {
+        if (ageNanos > 0 && hasInputBacklog() && isLate(arguments, ageNanos)) {
             refuseCall(callId, LATE);
         } else if (pendingCount >= MAX_PENDING_COUNT || !account.ensureCredit(requestBytes, Priority.CALL)) {
             refuseCall(callId, OVERLOADED);
@@ -198,6 +198,22 @@ final class MultiplexedCalls {
             admitCall(
                     new Arrival(callId, arguments, parser, deadlineNanos, channel.getParsedBytes(), requestBytes),
                     PoolRefresher.Outcome.NOT_REFRESHED);
+        }
+    }
+
+    /** Without the limit of half its own timeout, the backlog would grow until each admitted call has no time left. */
+    private boolean isLate(byte[][] arguments, long ageNanos) {
+        long timeoutNanos = router.getSettings().getRequestTimeoutNanos();
+        if (ageNanos > timeoutNanos / MAX_INPUT_AGE_DIVISOR) {
+            return true;
+        }
+        try {
+            return hasDeadlines
+                    && arguments.length > TIMEOUT_INDEX
+                    && ageNanos > parseDeadline(arguments[TIMEOUT_INDEX], timeoutNanos) / 2;
+        } catch (CommandException _) {
+            // The admission reports the invalid timeout.
+            return false;
         }
     }
 

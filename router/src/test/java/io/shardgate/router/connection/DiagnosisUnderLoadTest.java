@@ -11,7 +11,6 @@ import io.shardgate.router.diagnosis.HotTags;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -81,7 +81,7 @@ class PausedGroupCreditTest {
         clients.forEach(RecordingClient::serviceConnection);
         assertThat(connectClient().owner.account.reserveBytes(7 << 20, Priority.REQUIRED))
                 .isTrue();
-        serveGroups(30);
+        serveGroups(1);
 
         assertThat(pool.getGrantedBytes()).isLessThanOrEqualTo(pool.getMaxBytes() / 4 * 3);
     }

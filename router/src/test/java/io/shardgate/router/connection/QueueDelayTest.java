@@ -7,10 +7,13 @@ import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.testing.FakeEnvironment.SentMessage;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group answers at most {@link #CAPACITY_PER_MILLI} requests in each simulated millisecond, in order, and refuses none. */
 class QueueDelayTest {
@@ -89,6 +92,29 @@ class QueueDelayTest {
         assertThat(fixture.takeRequests()).hasSize(2_000);
         runLoad(WRITE, 6, 300);
         assertThat(refusalCount).isZero();
+    }
+
+    /** The router itself is the bottleneck: it sends {@link #CAPACITY_PER_MILLI} calls in a millisecond, and each answer takes 10 ms. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300, 500})
+    void saturatedRouterSendsOnlyCallsThatCanEndInTime(int timeoutMillis) {
+        ArrayDeque<Integer> arrivalTimes = new ArrayDeque<>();
+        for (int timeMillis = 0; timeMillis < 2_000; timeMillis++) {
+            arrivalTimes.addAll(Collections.nCopies(3 * CAPACITY_PER_MILLI, timeMillis));
+            for (int sendCount = 0; sendCount < CAPACITY_PER_MILLI; ) {
+                int ageMillis = timeMillis - arrivalTimes.remove();
+                client.inputAgeNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
+                client.sendCommands(createCall(timeoutMillis + " INCR b"));
+                for (SentMessage<DataRequest> request : fixture.takeRequests()) {
+                    fixture.sendReply(request, ":1\r\n", 1);
+                    answerCount += ageMillis + 10 < timeoutMillis ? 1 : 0;
+                    sendCount++;
+                }
+            }
+            fixture.environment.advanceMillis(1);
+        }
+
+        assertThat(answerCount).as("the calls that ended in time").isEqualTo(2_000 * CAPACITY_PER_MILLI);
     }
 
     private RecordingClient createClient(String name) {
