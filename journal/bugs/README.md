@@ -308,6 +308,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
+- [With one restore point deleted, a restore returned older data](deleted-point-restored-older-data.md)
+- [A command exited with 0 although its report was not written](unwritten-report-exited-with-zero.md)
+- [A checkpoint waited for an index of another group's log](checkpoint-waited-for-another-log.md)
 - [The archive kept a store that a scrub had outvoted](archive-keeps-outvoted-store.md)
 - [The runbook for lost coordinators ended the backup silently](backup-ends-with-lost-coordinators.md)
 - [`backup start` failed on a server that creates buckets at the first write](backup-start-needed-a-bucket.md)

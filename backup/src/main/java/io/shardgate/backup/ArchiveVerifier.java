@@ -2,7 +2,6 @@ package io.shardgate.backup;
 
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
-import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
@@ -18,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -67,11 +65,8 @@ public final class ArchiveVerifier {
     }
 
     private Result verifyPoints() throws IOException {
-        Optional<PointName> recordedName = findRecordedLastPoint();
+        MissingPoints.findMissingEnd(archive).ifPresent(problems::add);
         List<PointName> names = archive.listPoints();
-        recordedName
-                .filter(recorded -> names.isEmpty() || names.getLast().number() < recorded.number())
-                .ifPresent(recorded -> problems.add("the newest points are missing, up to " + recorded.formatName()));
         findDeletedPoints(names);
         collectChains(names);
         for (List<LongestChain> relatedChains : chains.values().stream()
@@ -93,15 +88,6 @@ public final class ArchiveVerifier {
                         .toList(),
                 objectCount,
                 List.copyOf(problems));
-    }
-
-    private Optional<PointName> findRecordedLastPoint() throws IOException {
-        try {
-            return archive.findRecordedLastPoint();
-        } catch (DamagedArchiveException e) {
-            problems.add(String.valueOf(e.getMessage()));
-            return Optional.empty();
-        }
     }
 
     private void collectChains(List<PointName> names) throws IOException {
@@ -169,13 +155,9 @@ public final class ArchiveVerifier {
             problems.add("the points from number=" + firstKeptNumber + " to before "
                     + names.getFirst().formatName() + " are missing, and have not expired");
         }
-        for (int index = 1; index < names.size() && problems.size() < MAX_PROBLEM_COUNT; index++) {
-            PointName previous = names.get(index - 1);
-            if (names.get(index).number() > Math.max(firstKeptNumber, previous.number() + 1)) {
-                problems.add("the points between " + previous.formatName() + " and "
-                        + names.get(index).formatName() + " are missing");
-            }
-        }
+        MissingPoints.streamGaps(names, firstKeptNumber)
+                .limit(Math.max(0, MAX_PROBLEM_COUNT - problems.size()))
+                .forEach(problems::add);
     }
 
     private void verifyChain(LongestChain longest) throws IOException {

@@ -30,7 +30,6 @@ public final class ShardChains {
 
     private final Map<Integer, UploadedCheckpoint> pendingCheckpoints = new HashMap<>();
 
-    private final Map<Integer, Long> differenceIndexes = new HashMap<>();
     private boolean arePublished = true;
 
     public ShardChains(List<ShardChain> initialChains) {
@@ -48,11 +47,6 @@ public final class ShardChains {
     /** Returns whether an uploaded checkpoint waits for the chain to reach its sequence. */
     public boolean hasPendingCheckpoint(int shardId) {
         return pendingCheckpoints.containsKey(shardId);
-    }
-
-    /** Returns that of the shard's last cut, or -1 before the first. */
-    public long getDifferenceIndex(int shardId) {
-        return differenceIndexes.getOrDefault(shardId, -1L);
     }
 
     /** A new chain gets its checkpoint only after a point has shown it without one, which tells a gap from a missing segment. */
@@ -82,7 +76,6 @@ public final class ShardChains {
                 .removeIf(formerId -> !shardIds.contains(formerId)
                         && shardIds.stream().anyMatch(shardId -> ShardIds.haveCommonSlots(shardId, formerId)));
         pendingCheckpoints.keySet().retainAll(chains.keySet());
-        differenceIndexes.keySet().retainAll(chains.keySet());
     }
 
     public void addRange(UploadedRange range) {
@@ -108,7 +101,6 @@ public final class ShardChains {
             pendingRanges.remove(cut.shardId());
             pendingCheckpoints.remove(cut.shardId());
         }
-        differenceIndexes.put(cut.shardId(), cut.differenceIndex());
         chains.computeIfPresent(cut.shardId(), (_, advanced) -> advanced.applyDifference(cut.differenceIndex()));
     }
 

@@ -22,6 +22,7 @@ public final class SuspectPoints {
     public static List<String> listReasons(ClusterArchive archive, PointName name, List<ShardChain> chains)
             throws IOException {
         List<String> reasons = new ArrayList<>(listConflictReasons(archive, name.number(), name.number()));
+        MissingPoints.findMissingEnd(archive).ifPresent(reasons::add);
         Set<Integer> shardIds = new TreeSet<>();
         chains.stream().filter(ShardChain::hasSuspectCheckpoint).forEach(chain -> shardIds.add(chain.shardId()));
         RestorePoint point = archive.readPoint(name);

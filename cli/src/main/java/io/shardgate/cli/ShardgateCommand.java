@@ -86,7 +86,13 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
         // Otherwise numbers in file names, logs and reports would have the digits of the user's locale, in libraries
         // too.
         Locale.setDefault(Locale.ROOT);
-        System.exit(new ShardgateCommand().executeCommandLine(arguments));
+        int exitCode = new ShardgateCommand().executeCommandLine(arguments);
+        if (exitCode == ExitCode.OK && System.out.checkError()) {
+            System.err.println(
+                    "shardgate: the command has run, but its report could not be written to the standard output");
+            exitCode = ExitCode.SOFTWARE;
+        }
+        System.exit(exitCode);
     }
 
     @Override

@@ -9,6 +9,9 @@ import io.shardgate.backup.format.PointName;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.BackupMessage.CutRequest;
+import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.message.BackupMessage.UploadReply;
+import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -73,6 +76,22 @@ class OutvotedPointRestoreTest {
         }
         scenario.runForMillis(5_000);
         loss.endFault();
+
+        assertOnlyEarlierPointsAreSuspect();
+    }
+
+    @Test
+    void backupContinuesIfTheShardMovesToAShorterLogDuringTheRoundThatLearnsOfTheDifference() throws IOException {
+        Fault loss = scenario.network.dropMessages(Scenario.hasType(CutRequest.class));
+        new DamageScenario(scenario).submitDeposits(200);
+        waitForQuarantine();
+        scenario.runForMillis(5_000);
+        Fault hold = scenario.network.holdMessages(Scenario.hasType(UploadReply.class));
+        loss.endFault();
+        scenario.runUntilSent(envelope ->
+                envelope.message() instanceof UploadRequest request && request.content() instanceof LogContent);
+        scenario.completeMove(0, 1);
+        hold.endFault();
 
         assertOnlyEarlierPointsAreSuspect();
     }

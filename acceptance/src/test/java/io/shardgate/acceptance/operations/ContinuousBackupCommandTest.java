@@ -1,11 +1,14 @@
 package io.shardgate.acceptance.operations;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static io.shardgate.acceptance.fixture.RunningCommand.LAUNCHER;
+import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.backup.format.PointName;
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,6 +85,44 @@ class ContinuousBackupCommandTest {
             runShardgate("backup", "verify", "--from", url)
                     .assertFailure(directory.relativize(segment).toString());
         }
+    }
+
+    @Test
+    void deletedPointIsNotReplacedByAnEarlierOne(@TempDir Path directory) throws IOException {
+        String url = "file://" + directory;
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1)) {
+            // Each start waits for a further point.
+            for (int startCount = 0; startCount < 3; startCount++) {
+                cluster.runCommand("backup", "start", "--to", url, "--interval", "1h")
+                        .assertSuccess();
+            }
+            cluster.runCommand("backup", "stop").assertSuccess();
+            List<Path> points;
+            try (Stream<Path> paths = Files.walk(directory)) {
+                points = paths.filter(path -> path.toString().endsWith(".consistent"))
+                        .sorted()
+                        .toList()
+                        .reversed();
+            }
+            Instant middleTime = PointName.parseName(points.get(1).getFileName().toString())
+                    .orElseThrow()
+                    .getTime();
+
+            Files.delete(points.get(1));
+            cluster.runCommand("backup", "restore", "--from", url, "--time", middleTime)
+                    .assertFailure("nothing was restored", "the points between");
+            runShardgate("changes", "--from", url).assertSuccess();
+
+            Files.delete(points.getFirst());
+            cluster.runCommand("backup", "restore", "--from", url)
+                    .assertFailure("nothing was restored", "the newest points are missing");
+            runShardgate("changes", "--from", url).assertFailure("the newest points are missing");
+        }
+    }
+
+    @Test
+    void commandFailsIfItsReportCannotBeWritten() {
+        runProgram("sh", "-c", "exec \"$0\" --version >/dev/full", LAUNCHER).assertFailure("could not be written");
     }
 
     /** Omits the temporary files of running uploads. */

@@ -2,6 +2,7 @@ package io.shardgate.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shardgate.backup.MissingPoints;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -100,11 +101,15 @@ public final class ChangesCommand implements Callable<Integer> {
         if (isFollowing && allowsInconsistent) {
             throw new CliException("--allow-inconsistent cannot be combined with --follow");
         }
-        HistoryReader reader = openReader();
+        ClusterArchive archive = archiveOptions.openArchive();
+        HistoryReader reader = openReader(archive);
         String reportedFailure = "";
         while (true) {
             String failure = printNewPoints(reader);
             if (!isFollowing) {
+                MissingPoints.findMissingEnd(archive).ifPresent(problem -> {
+                    throw new CliException("the last writes may be absent from the output: " + problem);
+                });
                 printWaitingWrites(reader);
                 return 0;
             } else if (!failure.isEmpty() && reportedFailure.isEmpty()) {
@@ -127,9 +132,8 @@ public final class ChangesCommand implements Callable<Integer> {
         }
     }
 
-    private HistoryReader openReader() throws IOException {
+    private HistoryReader openReader(ClusterArchive archive) throws IOException {
         HashTag tag = tagText == null ? null : HashTag.parseTag(tagText);
-        ClusterArchive archive = archiveOptions.openArchive();
         List<PointName> names = archive.listPoints();
         FeedPosition resumed = position == null
                 ? null

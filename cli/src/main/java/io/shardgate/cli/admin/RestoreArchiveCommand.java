@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.backup.MissingPoints;
 import io.shardgate.backup.SuspectPoints;
 import io.shardgate.backup.UploaderClockCheck;
 import io.shardgate.backup.format.ClusterArchive;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +67,10 @@ final class RestoreArchiveCommand implements Callable<Integer> {
         List<PointName> names = archive.listPoints();
         PointName name = selectPoint(names);
         RestorePoint point = archive.readPoint(name);
-        suspectOption.checkReasons(SuspectPoints.listReasons(archive, name, point.shards()));
+        suspectOption.checkReasons(Stream.concat(
+                        SuspectPoints.listReasons(archive, name, point.shards()).stream(),
+                        MissingPoints.listGapsAfter(archive, names, name, time == null ? Instant.MAX : time).stream())
+                .toList());
         UploaderClockCheck clockCheck =
                 new UploaderClockCheck(names, name, point, time == null ? name.getTime() : time);
         for (RestorePoint.ShardChain chain : point.shards()) {

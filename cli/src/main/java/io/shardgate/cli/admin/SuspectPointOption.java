@@ -8,7 +8,8 @@ import picocli.CommandLine.Option;
 final class SuspectPointOption {
     @Option(
             names = "--allow-suspect-point",
-            description = "Restore a point that may have the rows of a wrong store, or of another copy of the cluster.")
+            description =
+                    "Restore a point that may have the rows of a wrong store, or of another copy of the cluster, or that replaces a missing one.")
     private boolean isAllowed;
 
     void checkReasons(List<String> reasons) {

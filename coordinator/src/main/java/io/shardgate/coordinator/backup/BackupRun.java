@@ -97,6 +97,7 @@ final class BackupRun {
             chains.setShards(cut.shardIds());
             cut.listShards().forEach(shard -> chains.advanceChain(shard, cut.isComplete() && failure.isEmpty()));
             cut.listNewDifferences(catalog.listKnownDifferences()).forEach(chains::applyDifference);
+            checkpoints.recordCut(cut);
             uploadedIndexes.keySet().removeIf(context.state::isRemoved);
             List<ShardChain> shards = chains.listChains();
             Map<Integer, Long> indexes = new TreeMap<>(uploadedIndexes);

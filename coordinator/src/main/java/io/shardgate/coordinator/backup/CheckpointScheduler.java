@@ -8,6 +8,8 @@ import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.core.message.BackupMessage.CheckpointContent;
+import io.shardgate.core.message.BackupMessage.GroupCut;
+import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadState;
 import io.shardgate.core.message.BackupMessage.UploadedRange;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs at most one checkpoint upload in each group, first for the shards that have none or a suspect one. */
@@ -38,12 +41,19 @@ final class CheckpointScheduler {
     private final Set<Integer> failedShardIds = new HashSet<>();
 
     private final NavigableMap<Integer, String> problemsByShardId = new TreeMap<>();
+    private final Map<Integer, GroupCut> lastCutsByGroupId = new HashMap<>();
 
     /** {@code completionListener} runs when the last missing checkpoint is uploaded. */
     CheckpointScheduler(BackupContext context, ShardChains chains, Runnable completionListener) {
         this.context = context;
         this.chains = chains;
         this.completionListener = completionListener;
+    }
+
+    /** Takes a cut whose differences the chains reflect. */
+    void recordCut(ClusterCut cut) {
+        lastCutsByGroupId.putAll(cut.groups());
+        lastCutsByGroupId.keySet().removeIf(context.state::isRemoved);
     }
 
     void handleRoundEnd() {
@@ -75,12 +85,19 @@ final class CheckpointScheduler {
     }
 
     private void startNextUpload(Group group) {
-        if (runningShardIdsByGroupId.containsKey(group.id) || !group.isServing()) {
+        GroupCut cut = lastCutsByGroupId.get(group.id);
+        if (runningShardIdsByGroupId.containsKey(group.id)
+                || !group.isServing()
+                || cut == null
+                || cut.term() != group.getAllocatedTerm()) {
             return;
         }
+        // The uploader waits for this log index, which another group's log, or another term's, may never reach.
+        Map<Integer, Long> differenceIndexes =
+                cut.shards().stream().collect(Collectors.toMap(ShardCut::shardId, ShardCut::differenceIndex));
         group.getShardIds().stream()
                 .filter(shardId -> !failedShardIds.contains(shardId) && !chains.hasPendingCheckpoint(shardId))
-                .filter(shardId -> chains.getDifferenceIndex(shardId) >= 0)
+                .filter(differenceIndexes::containsKey)
                 .flatMap(shardId -> Stream.ofNullable(chains.findChain(shardId)))
                 .filter(chain -> isDue(chain) && !runningShardIdsByGroupId.containsValue(chain.shardId()))
                 .min(Comparator.comparingLong(chain -> needsCheckpoint(chain)
@@ -88,7 +105,7 @@ final class CheckpointScheduler {
                         : requireNonNull(chain.checkpoint()).timeMillis()))
                 .ifPresent(chain -> {
                     runningShardIdsByGroupId.put(group.id, chain.shardId());
-                    long differenceIndex = chains.getDifferenceIndex(chain.shardId());
+                    long differenceIndex = requireNonNull(differenceIndexes.get(chain.shardId()));
                     new GroupUpload(
                                     context,
                                     group,
