@@ -308,6 +308,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
+- [A restore put rows of format level 5 into a cluster at level 4](restore-below-the-level-of-its-rows.md)
+- [A feed that resumed after a reused point number printed unusable positions](resumed-feed-had-another-order.md)
 - [With one restore point deleted, a restore returned older data](deleted-point-restored-older-data.md)
 - [A command exited with 0 although its report was not written](unwritten-report-exited-with-zero.md)
 - [A checkpoint waited for an index of another group's log](checkpoint-waited-for-another-log.md)

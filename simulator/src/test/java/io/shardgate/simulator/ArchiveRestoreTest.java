@@ -83,13 +83,25 @@ class ArchiveRestoreTest {
     }
 
     @Test
+    void clusterBelowTheFormatLevelOfThePointRefusesIt() {
+        startTarget(2, 2);
+        int pointLevel = target.cluster.fetchStatus().formatLevel() + 1;
+
+        AdminResult.Failed result = target.cluster.runCommand(
+                new AdminCommand.RestoreArchive(command.source(), command.pools(), command.shardIds(), 0, pointLevel),
+                AdminResult.Failed.class);
+
+        assertThat(result.reason()).contains("formatLevel=" + pointLevel, "cluster upgrade");
+    }
+
+    @Test
     void clockBehindTheArchiveReusesNoKeyVersionOfTheArchivedCluster() {
         startTarget(2, 2);
         long newestPointMillis =
                 target.router.getWallClockMillis() + Duration.ofDays(30).toMillis();
         target.cluster.runCommand(
                 new AdminCommand.RestoreArchive(
-                        command.source(), command.pools(), command.shardIds(), newestPointMillis),
+                        command.source(), command.pools(), command.shardIds(), newestPointMillis, 0),
                 AdminResult.Done.class);
         assertRestored("checkpointed", "logged");
 

@@ -73,7 +73,7 @@ final class ContinuousBackupCommands {
         @Override
         public void run() {
             try (AdminSession session = admin.openSession()) {
-                requireBackupLevel(session);
+                requireFormatLevel(session, FormatLevels.BACKUP);
                 session.executeCommand(createCommand(fetchStatus(session).settings()), AdminResult.Done.class);
                 BackupStatus status = waitForRestorePoint(session);
                 ProgressLine.TERMINAL.eraseLine();
@@ -127,7 +127,7 @@ final class ContinuousBackupCommands {
         @Override
         public void run() {
             try (AdminSession session = admin.openSession()) {
-                requireBackupLevel(session);
+                requireFormatLevel(session, FormatLevels.BACKUP);
                 admin.printSummary(session.executeCommand(new AdminCommand.StopBackup(), AdminResult.Done.class)
                         .summary());
             }
@@ -142,7 +142,7 @@ final class ContinuousBackupCommands {
         @Override
         public void run() {
             try (AdminSession session = admin.openSession()) {
-                requireBackupLevel(session);
+                requireFormatLevel(session, FormatLevels.BACKUP);
                 printStatus(admin, fetchStatus(session));
             }
         }
@@ -164,7 +164,7 @@ final class ContinuousBackupCommands {
             long clusterId;
             long expectedMillis;
             try (AdminSession session = admin.openSession()) {
-                requireBackupLevel(session);
+                requireFormatLevel(session, FormatLevels.BACKUP);
                 clusterId = session.getStatus().clusterId();
                 expectedMillis = fetchStatus(session).latestRestoreMillis();
             }
@@ -208,11 +208,11 @@ final class ContinuousBackupCommands {
     }
 
     /** A coordinator of an earlier release would drop the command without an answer. */
-    static void requireBackupLevel(AdminSession session) {
+    static void requireFormatLevel(AdminSession session, int formatLevel) {
         ClusterStatus status = session.getStatus();
-        if (status.clusterId() != 0 && status.formatLevel() < FormatLevels.BACKUP) {
-            throw new CliException("the cluster has formatLevel=" + status.formatLevel()
-                    + ", and continuous backups need " + FormatLevels.BACKUP + "; run 'cluster upgrade' first");
+        if (status.clusterId() != 0 && status.formatLevel() < formatLevel) {
+            throw new CliException("the cluster has formatLevel=" + status.formatLevel() + ", and this backup needs "
+                    + formatLevel + "; run 'cluster upgrade' first");
         }
     }
 

@@ -77,7 +77,7 @@ final class RestoreArchiveCommand implements Callable<Integer> {
             clockCheck.checkChainEnd(archive, chain);
         }
         try (AdminSession session = admin.openSession()) {
-            ContinuousBackupCommands.requireBackupLevel(session);
+            ContinuousBackupCommands.requireFormatLevel(session, point.formatLevel());
             RestoreSource source = new RestoreSource(archiveOptions.getUrl(), archive.clusterId(), name.formatName());
             String restoreTime = RestoreWindow.formatTime(name.timeMillis());
             String summary = session.executeCommand(
@@ -88,7 +88,8 @@ final class RestoreArchiveCommand implements Callable<Integer> {
                                             names.stream()
                                                     .mapToLong(PointName::timeMillis)
                                                     .max()
-                                                    .orElse(0)),
+                                                    .orElse(0),
+                                            point.formatLevel()),
                                     AdminResult.Done.class)
                             .summary()
                     + ", as of " + restoreTime;

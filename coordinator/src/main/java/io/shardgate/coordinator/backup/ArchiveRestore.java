@@ -110,14 +110,17 @@ public final class ArchiveRestore {
             throws AdminCommandException {
         RestoreRecord restore = state.restore.findRecord();
         boolean isRepetition = restore != null && restore.source().isSamePoint(command.source());
+        // A lower level would permit the return to a release that misreads the point's rows.
+        int requiredLevel = Math.max(FormatLevels.BACKUP, command.formatLevel());
         if (restore != null && isRepetition && (!restore.isDownloaded() || restore.requestId() == requestId)) {
             if (restore.requestId() != requestId) {
                 problemFreeMillis = context.getMillis();
             }
             state.restore.saveRecord(restore.withRequest(command.source(), requestId));
             return awaitRestore();
-        } else if (context.coordinator.writer.getFormatLevel() < FormatLevels.BACKUP) {
-            throw new AdminCommandException("a restore needs formatLevel=" + FormatLevels.BACKUP + " on every process");
+        } else if (context.coordinator.writer.getFormatLevel() < requiredLevel) {
+            throw new AdminCommandException("this restore needs formatLevel=" + requiredLevel
+                    + " on every process; run 'cluster upgrade' first");
         } else if (check != null && check.requestId == requestId && check.result != null) {
             return check.result;
         } else if (check == null || !check.isRunning) {

@@ -251,16 +251,18 @@ public sealed interface AdminCommand {
      *
      * @param pools those of the point, like {@code shardIds}
      * @param newestPointMillis the latest time of any point of the archive, or 0
+     * @param formatLevel that of the point's rows, or 0
      */
     @Tag(value = 483, level = 4)
     record RestoreArchive(
             @Tag(1) RestoreSource source,
             @Tag(2) List<PoolDefinition> pools,
             @Tag(3) List<Integer> shardIds,
-            @Tag(640) long newestPointMillis)
+            @Tag(640) long newestPointMillis,
+            @Tag(841) int formatLevel)
             implements AdminCommand {
         public RestoreArchive(RestoreSource source, List<PoolDefinition> pools, List<Integer> shardIds) {
-            this(source, pools, shardIds, 0);
+            this(source, pools, shardIds, 0, 0);
         }
     }
 

@@ -51,6 +51,9 @@ public final class HistoryReader {
     /** The points before that of {@link #replayedPosition} that the earlier reader has read. One that arrives late would change the order. */
     private Set<PointName> replayedNames = Set.of();
 
+    /** The listener does not get this shard's writes up to here. They are still read, because the order of the others depends on them. */
+    private @Nullable FeedPosition skippedPosition;
+
     private DeliveredHomes deliveredHomes = new DeliveredHomes();
 
     /** The point that is being read. */
@@ -105,7 +108,7 @@ public final class HistoryReader {
                 }
                 FeedPosition position = new FeedPosition(
                         point.number(), point.timeMillis(), chain.shardId(), entry.sequence(), isMerged(point));
-                if (replayedPosition == null) {
+                if (replayedPosition == null && !isSkipped(position)) {
                     listener.handleEntry(position, entry, time, write);
                 } else if (position.equals(replayedPosition)) {
                     replayedPosition = null;
@@ -169,6 +172,8 @@ public final class HistoryReader {
             if (tag == null && pointCount == Math.max(1, position.pointNumber() - baseNumber)) {
                 reader.replayedPosition = position;
                 reader.replayedNames = Set.copyOf(earlierNames);
+            } else if (tag == null) {
+                reader.skippedPosition = position;
             } else {
                 reader.feed.skipShardWrites(position.shardId(), position.sequence());
             }
@@ -242,6 +247,13 @@ public final class HistoryReader {
     /** Returns the sequence up to which the history of {@code shardId} was read. */
     long getSequence(int shardId) {
         return feed.getDeliveredSequence(shardId);
+    }
+
+    private boolean isSkipped(FeedPosition position) {
+        return skippedPosition != null
+                && position.pointNumber() <= skippedPosition.pointNumber()
+                && position.sequence() <= skippedPosition.sequence()
+                && ShardIds.haveCommonSlots(position.shardId(), skippedPosition.shardId());
     }
 
     private boolean isLateForReplay(PointName name) {

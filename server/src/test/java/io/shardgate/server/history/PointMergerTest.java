@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive of overlapping trades between random shards, some of which span two points. */
 class PointMergerTest {
@@ -144,6 +145,22 @@ class PointMergerTest {
             assertThatThrownBy(reader::readNewPoints).hasMessageContaining("unavailable");
             reader.readNewPoints();
             assertThat(retried.positions).isEqualTo(positions);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void readerThatResumesAfterAReusedPointNumberKeepsTheOrderOfAllOthers(long seed) throws IOException {
+        writeArchive(seed, true);
+        PointName reused = archive.listPoints().get(4);
+        archive.writePoint(
+                new PointName(reused.number(), reused.timeMillis() + 1, reused.kind()), archive.readPoint(reused));
+        List<FeedPosition> positions = readAll();
+
+        for (int index = 0; index < positions.size(); index++) {
+            List<FeedPosition> resumedPositions = resumeAfter(positions.get(index));
+            assertThat(resumedPositions).containsAll(positions.subList(index + 1, positions.size()));
+            assertThat(positions.stream().filter(resumedPositions::contains)).isEqualTo(resumedPositions);
         }
     }
 
