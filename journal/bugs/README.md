@@ -308,6 +308,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
+- [A player's restore returned one side of a lost trade](player-restore-returned-lost-trade.md)
+- [An interrupted upload stayed in a directory archive](interrupted-upload-outlasted-retention.md)
+- [A participant's line omitted a peer with the same slot number in another pool](trade-omitted-peer-with-equal-slot.md)
 - [A restore put rows of format level 5 into a cluster at level 4](restore-below-the-level-of-its-rows.md)
 - [A feed that resumed after a reused point number printed unusable positions](resumed-feed-had-another-order.md)
 - [With one restore point deleted, a restore returned older data](deleted-point-restored-older-data.md)

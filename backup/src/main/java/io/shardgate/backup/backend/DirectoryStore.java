@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Objects as files. Every process must see the same directory, and several may write one object at once. */
 final class DirectoryStore implements ObjectStore {
     private static final String TEMPORARY_PREFIX = ".";
+    /** Follows the object's name in that of its temporary file. */
+    private static final String TEMPORARY_SEPARATOR = "+";
 
     private final Path root;
 
@@ -35,7 +37,7 @@ final class DirectoryStore implements ObjectStore {
     @Override
     public void putObject(String name, byte[] content) throws IOException {
         Path path = root.resolve(name);
-        Path temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
+        Path temporaryPath = createTemporaryPath(path);
         try {
             createSubdirectories(Path.of(name));
             try {
@@ -62,17 +64,21 @@ final class DirectoryStore implements ObjectStore {
 
     @Override
     public List<String> listObjects(String directory, String afterName, String beforeName) throws IOException {
-        try {
-            return DurableFiles.listDirectory(root.resolve(directory)).stream()
-                    .map(path -> path.getFileName().toString())
-                    .filter(name -> !name.startsWith(TEMPORARY_PREFIX)
-                            && name.compareTo(afterName) > 0
-                            && name.compareTo(beforeName) < 0)
-                    .toList();
-        } catch (NoSuchFileException e) {
-            return List.of();
-        } catch (IOException e) {
-            throw describeFailure("list", directory, e);
+        return listFileNames(directory).stream()
+                .filter(name -> !name.startsWith(TEMPORARY_PREFIX) && isBetween(name, afterName, beforeName))
+                .toList();
+    }
+
+    @Override
+    public void deleteObjects(String directory, String afterName, String beforeName) throws IOException {
+        for (String fileName : listFileNames(directory)) {
+            int separatorIndex = fileName.lastIndexOf(TEMPORARY_SEPARATOR);
+            String name = fileName.startsWith(TEMPORARY_PREFIX) && separatorIndex > 0
+                    ? fileName.substring(TEMPORARY_PREFIX.length(), separatorIndex)
+                    : fileName;
+            if (!name.startsWith(TEMPORARY_PREFIX) && isBetween(name, afterName, beforeName)) {
+                deleteObject(directory + "/" + fileName);
+            }
         }
     }
 
@@ -82,6 +88,26 @@ final class DirectoryStore implements ObjectStore {
             Files.deleteIfExists(root.resolve(name));
         } catch (IOException e) {
             throw describeFailure("delete", name, e);
+        }
+    }
+
+    static Path createTemporaryPath(Path path) {
+        return path.resolveSibling(TEMPORARY_PREFIX + path.getFileName() + TEMPORARY_SEPARATOR + UUID.randomUUID());
+    }
+
+    private static boolean isBetween(String name, String afterName, String beforeName) {
+        return name.compareTo(afterName) > 0 && name.compareTo(beforeName) < 0;
+    }
+
+    private List<String> listFileNames(String directory) throws IOException {
+        try {
+            return DurableFiles.listDirectory(root.resolve(directory)).stream()
+                    .map(path -> path.getFileName().toString())
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw describeFailure("list", directory, e);
         }
     }
 

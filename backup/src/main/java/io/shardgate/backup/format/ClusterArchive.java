@@ -186,9 +186,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     public void deleteCheckpoint(CheckpointName name) throws IOException {
         String directory = formatName(CheckpointName.formatDirectory(name.shardId()));
         String prefix = name.formatPrefix();
-        for (String objectName : store.listObjects(directory, prefix, prefix + ABOVE_ALL_NAMES)) {
-            store.deleteObject(directory + "/" + objectName);
-        }
+        store.deleteObjects(directory, prefix, prefix + ABOVE_ALL_NAMES);
     }
 
     public IOException createMissingException(String path) {
@@ -228,9 +226,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     }
 
     private void deleteObjectsBefore(String directory, long number) throws IOException {
-        for (String name : store.listObjects(formatName(directory), formatNumber(0), formatNumber(number))) {
-            store.deleteObject(formatName(directory + "/" + name));
-        }
+        store.deleteObjects(formatName(directory), formatNumber(0), formatNumber(number));
     }
 
     /** The content begins with the object's name, which exposes an object that was copied over another. */

@@ -24,4 +24,11 @@ public interface ObjectStore {
 
     /** Does nothing if the object is absent. */
     void deleteObject(String name) throws IOException;
+
+    /** Deletes what {@link #listObjects} returns, and what interrupted writes of such names have left. */
+    default void deleteObjects(String directory, String afterName, String beforeName) throws IOException {
+        for (String name : listObjects(directory, afterName, beforeName)) {
+            deleteObject(directory + "/" + name);
+        }
+    }
 }

@@ -67,7 +67,7 @@ final class TagRestore extends RouterSelection {
             history.readNewPoints();
             List<KeyChange> values = history.readKeys();
             suspectOption.checkReasons(history.listSuspectReasons());
-            history.findLaterGap().ifPresent(gap -> reportMissingHistory(report, gap));
+            checkHistory(history, report);
 
             LiveTag live = new LiveTag(client, settings, tag);
             List<KeyChange> changes = live.computeDifference(values);
@@ -77,7 +77,7 @@ final class TagRestore extends RouterSelection {
                         "the archive has not reached sequence=" + live.getSequence() + " of shardId="
                                 + live.getShardId() + "; 'backup status' tells why");
             }
-            history.findLaterGap().ifPresent(gap -> reportMissingHistory(report, gap));
+            checkHistory(history, report);
             report.setLossFilter(history::isLost);
             report.flushLists();
             if (!isDryRun && !live.applyChanges(changes)) {
@@ -94,6 +94,10 @@ final class TagRestore extends RouterSelection {
         } catch (ShardgateException e) {
             throw new CliException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    private void checkHistory(TagHistory history, TagRestoreReport report) {
+        history.findLaterGap().or(history::findRestoredLoss).ifPresent(cause -> reportMissingHistory(report, cause));
     }
 
     private void reportMissingHistory(TagRestoreReport report, String cause) {

@@ -79,11 +79,14 @@ public final class Receipts {
         for (RowChange change : changes) {
             if (change.key()[0] == RowTables.RECEIPTS && change.kind() == RowChange.Kind.PUT_UNCACHED) {
                 int slot = (short) ByteBuffer.wrap(change.key()).getLong(1);
-                return CommitDecision.decodeValue(Arrays.copyOfRange(change.value(), 1, change.value().length))
-                        .listParticipantKeys()
-                        .stream()
+                List<byte[]> keys = CommitDecision.decodeValue(
+                                Arrays.copyOfRange(change.value(), 1, change.value().length))
+                        .listParticipantKeys();
+                List<byte[]> peerKeys = keys.stream()
                         .filter(key -> Slots.computeSlot(key) != slot)
                         .toList();
+                // A receipt does not name its pool, so of several participants with its slot number, any may be a peer.
+                return peerKeys.size() + 1 < keys.size() ? keys : peerKeys;
             }
         }
         return List.of();

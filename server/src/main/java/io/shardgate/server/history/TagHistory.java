@@ -92,6 +92,16 @@ public final class TagHistory implements HistoryReader.Listener {
         return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
     }
 
+    /** Describes the first range of undone writes that the keys at the time may have. The other sides of its trades are not restored. */
+    public Optional<String> findRestoredLoss() {
+        return lostRanges.stream()
+                .filter(range -> range.first() <= rows.getSequence())
+                .findFirst()
+                .map(range -> "the shard has since lost its writes from sequence=" + range.first()
+                        + ", and the state at time=" + time + " has those up to sequence=" + rows.getSequence()
+                        + "; 'changes --tag' lists the trades among them");
+    }
+
     /** Returns whether a forced recovery has undone the later write with {@code sequence}. The loss of a copy of the cluster may cover live writes. */
     public boolean isLost(long sequence) {
         return lostRanges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last())

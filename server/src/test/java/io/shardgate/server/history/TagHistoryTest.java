@@ -137,6 +137,18 @@ class TagHistoryTest {
     }
 
     @Test
+    void stateWithAWriteThatAForcedRecoveryHasUndoneIsReported() throws IOException {
+        shard.runWrite(12_000, "SET {ann} sword");
+        shard.runWrite(13_000, "SET {ann} axe");
+        shard.writePoint(20_000);
+        shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(3, 3, 99)), null, 0));
+
+        assertThat(readHistory(12_500).findRestoredLoss()).isEmpty();
+        assertThat(readHistory(13_000).findRestoredLoss()).get().asString().contains("from sequence=3");
+        assertThat(readHistory(20_000).findRestoredLoss()).isPresent();
+    }
+
+    @Test
     void liveWriteInTheLostRangeOfACopyIsNotLost() throws IOException {
         shard.writePoint(20_000);
         shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0));
