@@ -308,6 +308,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
+- [The runbook for a lost shard overwrote the keys of other pools](shard-runbook-overwrote-other-pools.md)
 - [A player's restore returned one side of a lost trade](player-restore-returned-lost-trade.md)
 - [An interrupted upload stayed in a directory archive](interrupted-upload-outlasted-retention.md)
 - [A participant's line omitted a peer with the same slot number in another pool](trade-omitted-peer-with-equal-slot.md)

@@ -7,6 +7,12 @@ import io.shardgate.cli.transfer.Endpoint;
 import io.shardgate.cli.transfer.Export;
 import io.shardgate.cli.transfer.Import;
 import io.shardgate.cli.transfer.TransferReport;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.protocol.SlotRange;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.transport.security.TlsContext;
 import io.shardgate.transport.security.TlsSettings;
 import java.io.IOException;
@@ -131,6 +137,12 @@ public final class TransferCommands {
         @Parameters(paramLabel = "FILE", description = "The file to write or replace, or - for the standard output.")
         private String file;
 
+        @Option(
+                names = "--shard",
+                paramLabel = "N",
+                description = "Write only the keys of this shard's pool and slots. Needs the coordinators.")
+        private @Nullable Integer shardId;
+
         @Mixin
         private TransferOptions options;
 
@@ -138,9 +150,30 @@ public final class TransferCommands {
         public Integer call() throws IOException {
             return options.printCounts(
                     "Exported",
-                    Export.exportKeys(options.createEndpoint(), file, options.isRestarting),
+                    Export.exportKeys(
+                            options.createEndpoint(),
+                            file,
+                            shardId == null ? Export.Selection.ALL_KEYS : selectShard(shardId),
+                            options.isRestarting),
                     "problems",
                     Export.isStandardOutput(file));
+        }
+
+        /** A restored cluster may have the shard's ancestor or its descendants instead. */
+        private Export.Selection selectShard(int selectedId) {
+            PoolTable pools = options.admin
+                    .executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
+                    .status()
+                    .createPoolTable();
+            if (selectedId < 0
+                    || pools.listShardIds().stream().noneMatch(id -> ShardIds.haveCommonSlots(id, selectedId))) {
+                throw new CliException("shard " + selectedId + " does not exist; 'status' lists the shards");
+            }
+            SlotRange slots = pools.getSlots(selectedId);
+            return new Export.Selection(
+                    ".shard-" + selectedId,
+                    key -> ShardIds.haveCommonSlots(pools.computeShardId(key), selectedId)
+                            && slots.containsSlot(Slots.computeSlot(key)));
         }
     }
 }

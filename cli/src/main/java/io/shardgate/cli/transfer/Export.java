@@ -9,9 +9,15 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Writes a cluster's keys as JSON Lines. A regular file gets its name only once it is complete and durable. */
 public final class Export {
+    /** The keys to write. {@code fileSuffix} keeps an export from resuming that of another selection. */
+    public record Selection(String fileSuffix, Predicate<byte[]> keyFilter) {
+        public static final Selection ALL_KEYS = new Selection("", _ -> true);
+    }
+
     private Export() {}
 
     public static boolean isStandardOutput(String name) {
@@ -19,8 +25,8 @@ public final class Export {
     }
 
     /** With {@code isRestarting}, the progress of an interrupted run is ignored. */
-    public static TransferReport.Counts exportKeys(Endpoint cluster, String name, boolean isRestarting)
-            throws IOException {
+    public static TransferReport.Counts exportKeys(
+            Endpoint cluster, String name, Selection selection, boolean isRestarting) throws IOException {
         TransferReport report = new TransferReport(TransferReport::printNotice);
         try (ServerConnection connection = new ServerConnection(cluster, 0)) {
             String clusterId = readClusterId(connection);
@@ -33,7 +39,7 @@ public final class Export {
                         : new FileOutputStream(name)) {
                     new TransferRun(
                                     source,
-                                    new LineSink(output, null, report::addChange),
+                                    new LineSink(output, null, selection.keyFilter(), report::addChange),
                                     report,
                                     ProgressFile.createDisabled())
                             .transferKeys(null);
@@ -44,6 +50,7 @@ public final class Export {
                         source,
                         report,
                         clusterId,
+                        selection,
                         detector,
                         Files.exists(path) ? path.toRealPath() : path.toAbsolutePath(),
                         isRestarting);
@@ -66,15 +73,16 @@ public final class Export {
             ServerSource source,
             TransferReport report,
             String clusterId,
+            Selection selection,
             RecoveryDetector detector,
             Path path,
             boolean isRestarting)
             throws IOException {
         // With the cluster's ID in the name, no export of another cluster is continued.
-        Path partialPath = Path.of(path + "." + clusterId + ".partial");
+        Path partialPath = Path.of(path + "." + clusterId + selection.fileSuffix() + ".partial");
         // The sequences precede the first read, because any later write may have outdated a line.
         ProgressFile progressFile = new ProgressFile("export " + partialPath, detector::formatInitialSequences);
-        try (LineSink sink = LineSink.openFile(partialPath, report::addChange)) {
+        try (LineSink sink = LineSink.openFile(partialPath, selection.keyFilter(), report::addChange)) {
             new TransferRun(source, sink, report, progressFile)
                     .transferKeys(sink.resumeFile(progressFile, isRestarting));
             String _ = detector.readVerifiedSequences();

@@ -113,7 +113,7 @@ public final class Import implements AutoCloseable {
         RecoveryDetector detector = createDetector();
         ProgressFile progressFile = createProgressFile(source, detector);
         Path deadlinePath = progressFile.locateCompanionFile();
-        try (LineSink deadlines = LineSink.openFile(deadlinePath, _ -> {})) {
+        try (LineSink deadlines = LineSink.openFile(deadlinePath, _ -> true, _ -> {})) {
             try {
                 try (ClusterSink<KeyWriter> sink = createWritingSink()) {
                     new TransferRun(source, new DeferredDeadlines(sink, deadlines), report, progressFile)

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes changes as JSON Lines. A resumed file has exactly the lines from before the saved position. */
@@ -24,22 +25,29 @@ final class LineSink implements KeySink, AutoCloseable {
     private final OutputStream output;
     private final @Nullable FileChannel file;
     private final Consumer<KeyChange> lineListener;
+    private final Predicate<byte[]> keyFilter;
     private byte @Nullable [] lastKey;
 
-    LineSink(OutputStream output, @Nullable FileChannel file, Consumer<KeyChange> lineListener) {
+    LineSink(
+            OutputStream output,
+            @Nullable FileChannel file,
+            Predicate<byte[]> keyFilter,
+            Consumer<KeyChange> lineListener) {
+        this.keyFilter = keyFilter;
         this.output = new BufferedOutputStream(output, BUFFER_BYTES);
         this.file = file;
         this.lineListener = lineListener;
     }
 
     /** {@link #resumeFile} must follow. */
-    static LineSink openFile(Path path, Consumer<KeyChange> lineListener) throws IOException {
+    static LineSink openFile(Path path, Predicate<byte[]> keyFilter, Consumer<KeyChange> lineListener)
+            throws IOException {
         FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new CliException("the same command is already running, and writes file=" + path);
         }
-        return new LineSink(Channels.newOutputStream(channel), channel, lineListener);
+        return new LineSink(Channels.newOutputStream(channel), channel, keyFilter, lineListener);
     }
 
     /** Truncates the file to the saved position, and returns that. Returns null, and empties the file, if the run cannot resume. */
@@ -58,7 +66,8 @@ final class LineSink implements KeySink, AutoCloseable {
     /** A key that was deleted during an export needs a line only if its first parts are in the file. */
     @Override
     public void acceptChange(KeyChange change, long lineNumber) throws IOException {
-        if (!(change instanceof KeyChange.Deletion) || Arrays.equals(change.key(), lastKey)) {
+        if (keyFilter.test(change.key())
+                && (!(change instanceof KeyChange.Deletion) || Arrays.equals(change.key(), lastKey))) {
             output.write(JsonText.formatLine(KeyJson.formatChange(change)).getBytes(UTF_8));
             output.write('\n');
             lastKey = change.key();
