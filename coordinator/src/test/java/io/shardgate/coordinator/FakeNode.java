@@ -159,6 +159,7 @@ final class FakeNode extends RecordingPeer {
                 null,
                 shardBaseIndex,
                 FormatLevels.MAX_SUPPORTED,
+                0,
                 0));
     }
 

@@ -8,6 +8,8 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -41,13 +43,45 @@ class EpochBeforeUpgradeTest {
     }
 
     @Test
-    void epochContinuesThroughTheUpgradeAndEndsAtARollbackToBeforeIt() {
+    @ExpectedFailure("the primary after the zone's crash")
+    void primaryIsLostWithTheLeaderOfAnExternalEnsemble() {
+        restartOnLaterRelease();
+
+        assertFailoverAfterZoneCrash();
+    }
+
+    @Test
+    void primaryIsLostWithTheLeaderOfAnExternalEnsembleJustAfterTheUpgrade() {
+        restartOnLaterRelease();
+        scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
+
+        assertFailoverAfterZoneCrash();
+    }
+
+    private void assertFailoverAfterZoneCrash() {
+        metadata.setExternal(true);
+        List.of(scenario.getElectedCoordinator(), scenario.getPrimary(0)).forEach(Host::cutPower);
+        metadata.setAvailable(false);
+        scenario.runForMillis(2_000);
+        metadata.setAvailable(true);
+        scenario.runForMillis(30_000);
+        assertThat(scenario.cluster.findPrimary(0))
+                .as("the primary after the zone's crash")
+                .isNotNull();
+    }
+
+    private void restartOnLaterRelease() {
         for (Host host : scenario.cluster.getHosts()) {
             host.killProcess();
             host.setMaxFormatLevel(FormatLevels.WRITE_WITNESSES);
             host.startProcess();
             scenario.runForMillis(3_000);
         }
+    }
+
+    @Test
+    void epochContinuesThroughTheUpgradeAndEndsAtARollbackToBeforeIt() {
+        restartOnLaterRelease();
         Map<String, byte[]> oldContents = metadata.copyContents();
         scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
         metadata.deposeLeader(0);

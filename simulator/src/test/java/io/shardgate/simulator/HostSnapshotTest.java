@@ -11,7 +11,6 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +55,6 @@ class HostSnapshotTest {
     }
 
     @Test
-    @ExpectedFailure("a fresh read after the last write was acknowledged")
     void snapshotsFromTheFirstJoinOfAnEmptyDiskLoseNoWriteIfThatDiskIsLostToo() {
         returnToSnapshotsFromRebuild(JoinGrant.class, true);
     }

@@ -12,6 +12,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,32 @@ class RecoveryWithoutAppointmentsTest extends RecoveryFixture {
 
     @Test
     void entryThatTheChosenLogReplacedIsDropped() {
+        assertRecoveryKeepsOnlyTheAcknowledgedWrite(failOverFromUncommittedWrite());
+    }
+
+    /** The stored appointments end at the former primary's term, and no member knows a route of the later one. */
+    @Test
+    void entryThatAnUnrecordedTermReplacedIsDropped() {
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        StorageHost holder = failOverFromUncommittedWrite();
+        StorageHost emptied = scenario.cluster.getGroupHosts(0).stream()
+                .filter(host -> !host.equals(holder) && !host.equals(scenario.getPrimary(0)))
+                .findFirst()
+                .orElseThrow();
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        emptied.replaceImage(new DiskImage());
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        scenario.cluster.getHosts().forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+
+        runRecovery(new RecoverGroup(0));
+
+        assertThat(scenario.runCommand("GET", key)).hasToString("1");
+        scenario.checkRecovery();
+    }
+
+    /** Returns the stopped former primary, whose log ends in a write that no follower has received. */
+    private StorageHost failOverFromUncommittedWrite() {
         StorageHost holder = scenario.getPrimary(0);
         Fault appendLoss = scenario.network.dropMessages(Scenario.hasSender(holder));
         long lastIndex = holder.getImage().getLastLogIndex();
@@ -55,8 +82,7 @@ class RecoveryWithoutAppointmentsTest extends RecoveryFixture {
         scenario.router.startProcess();
         appendLoss.endFault();
         scenario.awaitFailover(holder);
-
-        assertRecoveryKeepsOnlyTheAcknowledgedWrite(holder);
+        return holder;
     }
 
     private void assertRecoveryKeepsOnlyTheAcknowledgedWrite(StorageHost holder) {

@@ -1,21 +1,31 @@
 package io.shardgate.simulator;
 
+import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.JoinOffer;
+import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two members with current disks run beside a quorum of coordinators, so their group must serve without an operator wherever that is safe. */
 class UnattendedResumeTest {
@@ -73,6 +83,110 @@ class UnattendedResumeTest {
 
         resumeIfRecordsAreLost(lifetime);
         assertGroupServes();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BOOT", "PERMANENT"})
+    void primaryIsLostWithTheElectedCoordinatorWhileAnotherReboots(RecordLifetime lifetime) {
+        scenario.cluster.setRecordLifetime(lifetime);
+        Host elected = scenario.getElectedCoordinator();
+        Host rebooted = scenario.cluster.getCoordinators().stream()
+                .filter(host -> !host.equals(elected))
+                .findFirst()
+                .orElseThrow();
+        List.of(elected, rebooted, primary).forEach(Host::cutPower);
+
+        startBeforeElection(List.of(rebooted));
+
+        resumeIfRecordsAreLost(lifetime);
+        assertGroupServes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void powerLossPrecedesTheFirstJoinOfAnEmptyDisk(boolean isSpare) {
+        Fault joinDelay = scenario.network.dropMessages(Scenario.hasType(isSpare ? JoinOffer.class : JoinGrant.class));
+        otherFollower.replaceImage(new DiskImage());
+        if (isSpare) {
+            StorageHost spare = scenario.cluster.addStorageHost(0);
+            spare.startProcess();
+            scenario.runForMillis(1_000);
+            scenario.cluster
+                    .getAdmin()
+                    .sendCommand(new ReplaceNode(otherFollower.getNodeId(), spare.getNodeId(), false), SECOND, _ -> {});
+        } else {
+            otherFollower.startProcess();
+        }
+        scenario.runForMillis(3_000);
+        List<Host> hosts =
+                scenario.cluster.getHosts().stream().filter(Host::isRunning).toList();
+
+        hosts.forEach(Host::cutPower);
+        joinDelay.endFault();
+        startBeforeElection(hosts);
+
+        assertGroupServes();
+    }
+
+    @Test
+    @ExpectedFailure("the group commits without an operator")
+    void epochBeginsWhileOnlyALostDiskCouldCommitAReadmission() {
+        beginEpochDuringReadmission();
+
+        assertThat(scenario.runCommand("SET", "key", "value").isError())
+                .as("the group commits without an operator")
+                .isFalse();
+    }
+
+    @Test
+    void operatorResumesAGroupWhoseReadmissionCannotCommit() {
+        beginEpochDuringReadmission();
+
+        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
+
+        assertGroupServes();
+    }
+
+    /** The reports are those of a superseded primary and follower beside a lost disk that has had a later term. */
+    private void beginEpochDuringReadmission() {
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        Fault ackLoss =
+                scenario.network.dropMessages(Scenario.hasType(Ack.class).and(Scenario.hasSender(follower)));
+        otherFollower.startProcess();
+        scenario.runUntil(() -> primary.getStatus().excludedPosition() == Membership.NO_POSITION);
+        scenario.cluster.getCoordinators().forEach(Host::cutPower);
+        follower.replaceImage(new DiskImage());
+        ackLoss.endFault();
+        startBeforeElection(scenario.cluster.getHosts());
+        scenario.runForMillis(30_000);
+    }
+
+    /** Two restarted members beside a lost disk confirm no epoch, and the metadata lists neither of their disks. */
+    @Test
+    void forcedRecoveryKeepsTheWritesOfDisksThatOldMetadataLacks() {
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        primary.cutPower();
+        StorageHost spare = scenario.cluster.addStorageHost(0);
+        spare.startProcess();
+        scenario.runForMillis(1_000);
+        scenario.cluster.runCommand(
+                new ReplaceNode(primary.getNodeId(), spare.getNodeId(), false), AdminResult.Done.class);
+        follower.replaceImage(new DiskImage());
+        follower.startProcess();
+        scenario.runForMillis(5_000);
+        assertThat(scenario.runCommand("SET", "key", "value")).hasToString("OK");
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        otherFollower.replaceImage(new DiskImage());
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        startBeforeElection(scenario.cluster.getHosts());
+        scenario.runForMillis(10_000);
+        assertThat(scenario.fetchGroup(0).problem()).contains("group recover").doesNotContain("group resume");
+
+        scenario.cluster.runCommand(new RecoverGroup(0), AdminResult.Done.class);
+
+        assertGroupServes();
+        assertThat(scenario.runCommand("GET", "key")).hasToString("value");
     }
 
     @ParameterizedTest

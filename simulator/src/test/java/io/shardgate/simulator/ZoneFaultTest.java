@@ -8,6 +8,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,26 @@ class ZoneFaultTest {
         scenario.checkRecovery();
     }
 
+    /** The second fault precedes the expiry of the rebooted coordinator's former session. */
+    @Test
+    void zoneCrashJustAfterTheRebootOfAnotherStartsNoEpoch() {
+        createCluster(true);
+        long epochId = metadata.getEpochId();
+        Host elected = scenario.getElectedCoordinator();
+        Host rebooted = scenario.cluster.getCoordinators().stream()
+                .filter(host -> !host.equals(elected))
+                .findFirst()
+                .orElseThrow();
+        rebooted.cutPower();
+        rebooted.startProcess();
+        scenario.runForMillis(600);
+
+        List.of(elected, scenario.getPrimary(0)).forEach(Host::cutPower);
+
+        submitDeposits();
+        assertThat(metadata.getEpochId()).isEqualTo(epochId);
+    }
+
     @Test
     void rollbackOfAnExternalEnsembleStartsAnEpochBesideRunningCoordinators() {
         createCluster(true);
@@ -70,6 +91,27 @@ class ZoneFaultTest {
         scenario.checkRecovery();
 
         assertThat(metadata.getEpochId()).isNotEqualTo(epochId);
+    }
+
+    @Test
+    void externalEnsembleThatIsRestoredBackwardAndThenForwardStartsTwoEpochs() {
+        createCluster(true);
+        var oldContents = metadata.copyContents();
+        submitDeposits();
+        scenario.completeMove(0, 1);
+        var laterContents = metadata.copyContents();
+        List<Long> epochIds = new ArrayList<>(List.of(metadata.getEpochId()));
+
+        for (var contents : List.of(oldContents, laterContents)) {
+            metadata.restoreContentsThrough(scenario.getElectedCoordinator(), contents);
+            scenario.runForMillis(3_000);
+            scenario.getPrimary(0).killProcess();
+            submitDeposits();
+            scenario.checkRecovery();
+            epochIds.add(metadata.getEpochId());
+        }
+
+        assertThat(epochIds).doesNotHaveDuplicates();
     }
 
     @Test

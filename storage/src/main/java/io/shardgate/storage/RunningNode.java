@@ -257,7 +257,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                     coordinator.requestHeartbeat(false);
                 }
             }
-            case ListFence fence -> data.member().fenceLists(fence);
+            case ListFence fence -> data.member().fenceLists(fence, () -> coordinator.requestHeartbeat(false));
             case JoinGrant grant -> roles.handleJoinGrant(grant);
             case JoinRefusal refusal -> handleJoinRefusal(refusal);
             case Fence fence -> roles.handleFence(sender, fence);

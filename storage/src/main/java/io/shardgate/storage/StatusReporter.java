@@ -117,7 +117,7 @@ final class StatusReporter {
                 includesShards && moves != null ? listShardReports(moves, shardBaseIndex) : null,
                 member.getDiskId(),
                 member.getJoinListVersion(),
-                member.getMinListVersion(),
+                member.getConfirmedMinListVersion(),
                 data.log().getLastTerm(),
                 roles.getExcludedPosition(),
                 role instanceof Primary primary && primary.needsNewTerm(),
@@ -137,7 +137,8 @@ final class StatusReporter {
                 member.getContinuity().findMissingLogEnd(),
                 shardBaseIndex,
                 context.environment().getCommonFormatLevel(),
-                member.getContinuity().getRetainedContinuityId());
+                member.getContinuity().getRetainedContinuityId(),
+                member.getEmptyDirectoryId());
     }
 
     void reportReadLoad() {

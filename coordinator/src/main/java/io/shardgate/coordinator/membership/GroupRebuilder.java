@@ -19,8 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupRebuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupRebuilder.class);
-    /** A rebuilt list's version is the next multiple of this, which no list of the lost coordinators has reached. */
-    private static final long VERSION_STEP = 1L << 32;
 
     private final ClusterState state;
     private final Group group;
@@ -33,7 +31,7 @@ final class GroupRebuilder {
 
     void learnList(Membership reported, long minListVersion) {
         if (reported.version() >= rebuiltVersion || minListVersion > rebuiltVersion) {
-            rebuiltVersion = computeNextVersion(Math.max(reported.version(), minListVersion));
+            rebuiltVersion = Membership.computeNextRangeStart(Math.max(reported.version(), minListVersion));
         }
         if (reported.version() > group.getMembership().version()
                 && state.listOverlappingGroups(group.id, reported).equals(List.of(group))) {
@@ -99,10 +97,8 @@ final class GroupRebuilder {
     }
 
     private long getRebuiltVersion() {
-        return Math.max(rebuiltVersion, computeNextVersion(group.getMembership().version()));
-    }
-
-    private static long computeNextVersion(long version) {
-        return (version / VERSION_STEP + 1) * VERSION_STEP;
+        return Math.max(
+                rebuiltVersion,
+                Membership.computeNextRangeStart(group.getMembership().version()));
     }
 }

@@ -206,6 +206,8 @@ public final class GroupSupervisor {
         Member previous = group.getMembership().getMember(oldNodeId);
         memberList.replaceNode(oldNodeId, newMember);
         group.completeLogs.handleReplacement(previous, group.getMembership().getMember(newMember.nodeId()));
+        group.listNodes(node -> node.getId().equals(newMember.nodeId()))
+                .forEach(node -> group.confirmation.recordBlankDisk(node.getHeartbeat()));
         if (group.getAllocatedTerm() > 0) {
             allocateTerm("membership change", createPlannedPreference());
         }

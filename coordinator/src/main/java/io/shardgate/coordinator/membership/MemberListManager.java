@@ -7,6 +7,7 @@ import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinOffer;
+import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.Member;
@@ -36,6 +37,7 @@ final class MemberListManager {
         Heartbeat heartbeat = node.getHeartbeat();
         Member listed = group.getMembership().getMember(node.getId());
         group.confirmation.evaluateReports();
+        sendListFences();
         if (!heartbeat.hasJoined()) {
             if (!group.confirmation.isPending()) {
                 handleJoinRequest(node, listed);
@@ -54,7 +56,9 @@ final class MemberListManager {
         } else if (!group.getMembership().equals(heartbeat.membership())) {
             sendList(node::sendMessage);
         }
-        group.confirmation.recordBlankDisk(heartbeat);
+        if (group.getMembership().hasIncarnation(node.getId(), heartbeat.incarnation())) {
+            group.confirmation.recordBlankDisk(heartbeat);
+        }
     }
 
     /** The position keeps its listed disk, so the new node is blank, and the former one can return until it is verified. */
@@ -84,10 +88,27 @@ final class MemberListManager {
                 members.set(position, older.members().get(position));
             }
         }
-        Membership merged = new Membership(
-                Math.max(newer.version() + 1, minListVersion), List.copyOf(members), own.groupIdentity());
+        long version = Math.max(newer.version() + 1, minListVersion);
+        if (own.precedesRangeOf(Math.max(reported.version(), minListVersion))) {
+            members.replaceAll(member -> revokeUnreportedJoin(member, reported, version));
+        }
+        Membership merged = new Membership(version, List.copyOf(members), own.groupIdentity());
         LOGGER.warn("groupId={}: the metadata was behind a member; restored {}", group.id, merged);
         state.setMembership(group, merged);
+    }
+
+    /** A join that {@code reported} lacks may have been granted after a later metadata epoch, without the terms of that epoch. */
+    private static Member revokeUnreportedJoin(Member member, Membership reported, long version) {
+        return reported.hasIncarnation(member.nodeId(), member.incarnation())
+                ? member
+                : new Member(member.nodeId(), member.address(), 0, member.diskId(), version, member.location());
+    }
+
+    private void sendListFences() {
+        for (Node node : group.confirmation.listUnfencedNodes()) {
+            ListFence fence = new ListFence(node.getHeartbeat().incarnation(), group.confirmation.getFenceVersion());
+            context.writer.runWhenDurable(() -> node.sendMessage(fence));
+        }
     }
 
     void sendList(Consumer<Message> receiver) {

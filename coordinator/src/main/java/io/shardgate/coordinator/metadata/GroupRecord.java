@@ -66,9 +66,13 @@ public record GroupRecord(
     /**
      * While the member list has the entry {@code member}, its position is being rebuilt. Without this record, a group only waits longer.
      *
-     * @param diskId the disk of that process, or 0 until the disk has stored its ID
+     * @param diskId the ID that the disk has, or will store with its first join
+     * @param emptyDirectoryId identifies the disk until that join; then 0
      */
-    public record BlankDisk(@Tag(1) Member member, @Tag(2) long diskId) {}
+    public record BlankDisk(
+            @Tag(1) Member member,
+            @Tag(2) long diskId,
+            @Tag(740) long emptyDirectoryId) {}
 
     public record Downtime(@Tag(1) String nodeId, @Tag(2) long downMillis) {}
 
@@ -307,7 +311,7 @@ public record GroupRecord(
                 blankDisks);
     }
 
-    public GroupRecord withConfirmation(Confirmation newConfirmation) {
+    public GroupRecord withConfirmation(@Nullable Confirmation newConfirmation) {
         return new GroupRecord(
                 groupId,
                 membership,

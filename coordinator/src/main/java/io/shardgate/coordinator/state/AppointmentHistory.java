@@ -98,10 +98,14 @@ public final class AppointmentHistory {
                         saveRecord(getRecord(group.id, group.getMembership()).createArchivePage(page)));
     }
 
-    /** Returns an empty list if a primary of a later term is known, which shows that metadata was lost. */
+    /** Returns an empty list if a primary or a log entry of a later term is known, which shows that metadata was lost. */
     public List<Appointment> listAppointments(Group group) {
         GroupRoute route = group.getRoute();
-        return route != null && route.term() > getLastAppointedTerm(group)
+        long lastTerm = getLastAppointedTerm(group);
+        boolean hasLaterLog = !group.listNodes(node ->
+                        node.getRefusalReason().isEmpty() && node.getHeartbeat().lastTerm() > lastTerm)
+                .isEmpty();
+        return hasLaterLog || (route != null && route.term() > lastTerm)
                 ? List.of()
                 : listStoredAppointments(group.id, group.getMembership());
     }

@@ -30,7 +30,19 @@ public final class AppointmentRule {
 
     /** Until the group is confirmed, a listed incarnation may have a successor that the metadata has lost. */
     private static List<Vote> filterAppointable(List<Vote> votes, Group group) {
-        return group.confirmation.isPending() && !group.isRecovering() ? List.of() : filterEligible(votes, group);
+        if (group.confirmation.isPending() && !group.isRecovering()) {
+            return List.of();
+        }
+        return filterEligible(votes, group).stream()
+                .filter(vote -> vote.isComplete() || group.isRecovering() || coversJoiningMembers(vote, group))
+                .toList();
+    }
+
+    /** A member that is about to join is as much evidence against a log that may be old as one that has answered the fence. */
+    private static boolean coversJoiningMembers(Vote candidate, Group group) {
+        return group.confirmation.listReportsOfListedDisks().stream()
+                .filter(report -> !report.hasJoined())
+                .allMatch(report -> candidate.coversVote(Vote.predictVote(report, group)));
     }
 
     private static List<Vote> filterEligible(List<Vote> votes, Group group) {

@@ -299,6 +299,7 @@ public final class ClusterState {
 
     public void setMembership(Group group, Membership membership) {
         unindexMembers(group);
+        group.confirmation.checkListVersion(membership.version());
         group.updateRecord(stored -> stored.withMembership(membership));
         indexGroup(group);
     }

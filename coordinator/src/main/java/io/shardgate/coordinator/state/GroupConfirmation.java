@@ -5,6 +5,7 @@ import io.shardgate.coordinator.metadata.GroupRecord.Confirmation;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * No process joins a group or is appointed until the members have confirmed the stored term and member list in the current metadata epoch, at
  * whose start the metadata may be old. A joined process therefore knows every term in which its position had taken part before it, even if its
- * disk is old. It does not know a successor that the lost metadata has listed, so two followers confirm nothing. See journal/group-confirmation.md.
+ * disk is old. It does not know a successor that the lost metadata has listed, so two followers confirm nothing.
+ *
+ * <p>The confirming members first store a new range of list versions. That shows this epoch to coordinators which continue an earlier one, as
+ * on their former hosts. See journal/group-confirmation.md.
  */
 public final class GroupConfirmation {
     private final Group group;
@@ -21,6 +25,9 @@ public final class GroupConfirmation {
 
     /** The first log end that the primary of its term has reported in this epoch without excluding the other running member. */
     private LogPosition primaryLogEnd = new LogPosition(0, 0);
+
+    /** The list version that the confirming members must have stored, or 0 until enough have reported. It exceeds those of their reports. */
+    private long fenceVersion;
 
     GroupConfirmation(Group group, long metadataEpoch) {
         this.group = group;
@@ -37,34 +44,73 @@ public final class GroupConfirmation {
         if (findConfirmedLogEnd() != null) {
             return;
         }
-        List<Heartbeat> reports = listReportsOfListedDisks();
         if (group.isRecovering()) {
+            beginVersionRange();
             storeConfirmation(new LogPosition(group.getAllocatedTerm(), 0));
-        } else if (reports.size() == 3 || (reports.size() == 2 && hasRebuildingDisk())) {
-            // Both disks of the last term have reported, so one old disk cannot conceal it.
+            return;
+        }
+        List<Heartbeat> reports = listReportsOfListedDisks().stream()
+                .filter(report -> report.minListVersion() >= fenceVersion)
+                .toList();
+        if (!isSufficient(reports)) {
+            return;
+        }
+        if (fenceVersion == 0 && isPending()) {
+            beginVersionRange();
+        } else {
             confirmReports(reports);
-        } else if (reports.size() == 2 && reports.stream().allMatch(this::isJoined)) {
-            evaluatePair(reports.get(0), reports.get(1));
-            evaluatePair(reports.get(1), reports.get(0));
         }
     }
 
-    /** Notes the disk on which the sender of {@code heartbeat} is being rebuilt. Call it once the member list reflects that heartbeat. */
+    /** Returns the members whose reports count once they have stored {@link #getFenceVersion}. */
+    public List<Node> listUnfencedNodes() {
+        return isPending()
+                ? group.listNodes(node -> isReporting(node)
+                        && hasListedDisk(node.getHeartbeat())
+                        && node.getHeartbeat().minListVersion() < fenceVersion)
+                : List.of();
+    }
+
+    public long getFenceVersion() {
+        return fenceVersion;
+    }
+
+    /** Call it before the list takes {@code version}. One from a later range shows that the metadata has missed an epoch. */
+    void checkListVersion(long version) {
+        if (group.getMembership().precedesRangeOf(version)) {
+            fenceVersion = 0;
+            primaryLogEnd = new LogPosition(0, 0);
+            group.updateRecord(stored -> stored.withConfirmation(null).withCompleteLogs(List.of()));
+        }
+    }
+
+    /** Notes the disk on which the sender of {@code heartbeat} is being rebuilt. Call it once the member list has taken that process. */
     public void recordBlankDisk(Heartbeat heartbeat) {
         Member listed = group.getMembership().getMember(heartbeat.nodeId());
-        boolean isIdStored = heartbeat.hasJoined()
-                || group.getRecord().blankDisks().stream().anyMatch(disk -> disk.diskId() == heartbeat.diskId());
-        long diskId = isIdStored ? heartbeat.diskId() : 0;
-        if (listed.incarnation() == heartbeat.incarnation()
-                && listed.diskId() != heartbeat.diskId()
-                && listBlankDisks()
-                        .noneMatch(disk -> disk.member().equals(listed) && (diskId == 0 || disk.diskId() == diskId))) {
+        BlankDisk blankDisk = new BlankDisk(listed, heartbeat.diskId(), heartbeat.emptyDirectoryId());
+        if (listed.diskId() != heartbeat.diskId() && listBlankDisks().noneMatch(blankDisk::equals)) {
             List<BlankDisk> disks = Stream.concat(
-                            listBlankDisks().filter(disk -> !disk.member().equals(listed)),
-                            Stream.of(new BlankDisk(listed, diskId)))
+                            listBlankDisks().filter(disk -> !disk.member().equals(listed)), Stream.of(blankDisk))
                     .toList();
             group.updateRecord(stored -> stored.withBlankDisks(disks));
         }
+    }
+
+    private void beginVersionRange() {
+        Membership own = group.getMembership();
+        fenceVersion = Membership.computeNextRangeStart(own.version());
+        group.updateRecord(
+                stored -> stored.withMembership(new Membership(fenceVersion, own.members(), own.groupIdentity())));
+    }
+
+    private boolean isSufficient(List<Heartbeat> reports) {
+        if (reports.size() == 3 || (reports.size() == 2 && hasRebuildingDisk())) {
+            // Both disks of the last term have reported, so one old disk cannot conceal it.
+            return true;
+        }
+        return reports.size() == 2
+                && reports.stream().allMatch(this::isJoined)
+                && (evaluatePair(reports.get(0), reports.get(1)) || evaluatePair(reports.get(1), reports.get(0)));
     }
 
     /**
@@ -79,13 +125,11 @@ public final class GroupConfirmation {
                         && third.term() <= group.getAllocatedTerm());
     }
 
-    /** An empty disk has no ID until its first join, so any disk passes for a position that waits for that join. */
     private boolean isRebuildingDisk(Heartbeat heartbeat) {
-        Member listed = group.getMembership().getMember(heartbeat.nodeId());
-        return listed.incarnation() == 0
-                || listBlankDisks()
-                        .anyMatch(disk -> disk.member().equals(listed)
-                                && (disk.diskId() == 0 || disk.diskId() == heartbeat.diskId()));
+        return listBlankDisks()
+                .filter(disk -> disk.member().nodeId().equals(heartbeat.nodeId()))
+                .anyMatch(disk -> disk.diskId() == heartbeat.diskId()
+                        || (disk.emptyDirectoryId() != 0 && disk.emptyDirectoryId() == heartbeat.emptyDirectoryId()));
     }
 
     private Stream<BlankDisk> listBlankDisks() {
@@ -97,23 +141,22 @@ public final class GroupConfirmation {
      * A later term without either process needs a third log that excludes {@code follower}. No log does once the primary has committed a log
      * end without that exclusion, and a successor of {@code follower} commits in this term only if the primary has stored it.
      */
-    private void evaluatePair(Heartbeat primary, Heartbeat follower) {
+    private boolean evaluatePair(Heartbeat primary, Heartbeat follower) {
         if (!primary.isServing()
                 || follower.term() > primary.term()
                 || primary.excludedPosition() == group.getMembership().findPosition(follower.nodeId())) {
-            return;
+            return false;
         }
         if (primaryLogEnd.term() != primary.term()) {
             primaryLogEnd = new LogPosition(primary.term(), primary.lastIndex());
         }
-        if (primary.commitIndex() >= primaryLogEnd.index()) {
-            confirmReports(List.of(primary, follower));
-        }
+        return primary.commitIndex() >= primaryLogEnd.index();
     }
 
     /** Confirms the group on an operator's assertion that no disk was restored, if the running members can then resume. */
     public void acceptAssertion() {
         if (isPending() && AppointmentRule.canResume(group)) {
+            beginVersionRange();
             confirmReports(listReportsOfListedDisks());
         }
     }
@@ -129,10 +172,11 @@ public final class GroupConfirmation {
     }
 
     private Stream<Heartbeat> listReports() {
-        return group
-                .listNodes(node -> node.isRunning() && node.getRefusalReason().isEmpty())
-                .stream()
-                .map(Node::getHeartbeat);
+        return group.listNodes(GroupConfirmation::isReporting).stream().map(Node::getHeartbeat);
+    }
+
+    private static boolean isReporting(Node node) {
+        return node.isRunning() && node.getRefusalReason().isEmpty();
     }
 
     private void confirmReports(List<Heartbeat> reports) {

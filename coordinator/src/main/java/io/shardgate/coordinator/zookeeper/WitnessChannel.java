@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.coordinator.metadata.WriteWitness;
@@ -7,6 +8,7 @@ import io.shardgate.core.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WitnessChannel implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WitnessChannel.class);
-    private static final String WITNESSES_PATH = "/shardgate/witnesses";
+    static final String WITNESSES_PATH = "/shardgate/witnesses";
     private static final RecordCodec<WriteWitness> CODEC = new RecordCodec<>(WriteWitness.class);
 
     /** A watch ends each wait earlier, except after the expiry of its session. */
@@ -34,21 +36,30 @@ final class WitnessChannel implements AutoCloseable {
     private final CuratorFramework client;
     private final List<ACL> acl;
     private final MemberContinuity continuity;
+    /** The same for successive processes at one address. */
+    private final String namePrefix;
+
     private final Semaphore requestSignal = new Semaphore(0);
     private final Semaphore answerSignal = new Semaphore(0);
     private final Watcher requestWatcher = _ -> requestSignal.release();
     private final Watcher answerWatcher = _ -> answerSignal.release();
     private final Thread thread;
 
+    private boolean hasDeletedFormerAnswers;
     private volatile WriteWitness ownState;
     private volatile boolean isWriter;
 
     /** A blocked continuity volume stops only the witness's own thread, so an elected coordinator continues with the other witnesses. */
     WitnessChannel(
-            CuratorFramework client, List<ACL> acl, MemberContinuity continuity, Consumer<Throwable> failureHandler) {
+            CuratorFramework client,
+            List<ACL> acl,
+            String address,
+            MemberContinuity continuity,
+            Consumer<Throwable> failureHandler) {
         this.client = client;
         this.acl = acl;
         this.continuity = continuity;
+        namePrefix = UUID.nameUUIDFromBytes(address.getBytes(UTF_8)) + "-";
         ownState = continuity.getWriteWitness();
         thread = Thread.ofPlatform().daemon().name("metadata-witness").start(() -> {
             try {
@@ -128,12 +139,25 @@ final class WitnessChannel implements AutoCloseable {
     }
 
     private void publishAnswer(ZooKeeper handle, byte[] answer) throws KeeperException, InterruptedException {
-        String path = WITNESSES_PATH + "/" + Long.toHexString(handle.getSessionId());
+        if (!hasDeletedFormerAnswers) {
+            deleteFormerAnswers(handle);
+            hasDeletedFormerAnswers = true;
+        }
+        String path = WITNESSES_PATH + "/" + namePrefix + Long.toHexString(handle.getSessionId());
         byte[] published = readNode(handle, path, null);
         if (published == null) {
             handle.create(path, answer, acl, CreateMode.EPHEMERAL);
         } else if (!Arrays.equals(published, answer)) {
             handle.setData(path, answer, -1);
+        }
+    }
+
+    /** The answer of a crashed predecessor would keep its ID listed until its session expires. A running process publishes its answer again. */
+    private void deleteFormerAnswers(ZooKeeper handle) throws KeeperException, InterruptedException {
+        for (String name : handle.getChildren(WITNESSES_PATH, false)) {
+            if (name.startsWith(namePrefix)) {
+                handle.delete(WITNESSES_PATH + "/" + name, -1);
+            }
         }
     }
 

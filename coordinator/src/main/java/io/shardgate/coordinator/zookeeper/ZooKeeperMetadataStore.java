@@ -247,7 +247,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 WitnessChannel channel = continuity == null
                         ? null
                         : new WitnessChannel(
-                                client, ZooKeeperClients.getAcl(settings), continuity, this::reportFailure);
+                                client,
+                                ZooKeeperClients.getAcl(settings),
+                                getOwnAddress(),
+                                continuity,
+                                this::reportFailure);
                 AutoCloseable _ = this::clearInterrupt) {
             witnessChannel = channel;
             client.getConnectionStateListenable().addListener((_, state) -> isConnected = state.isConnected());

@@ -69,8 +69,23 @@ class WitnessedSessionTest {
         assertThat(completeSteps(createSession(stored), 0, 1).id()).isNotEqualTo(7);
     }
 
+    @Test
+    void twoRebootedWitnessesOfFiveThatAnswerFirstEndNoEpoch() {
+        witnesses.addAll(Collections.nCopies(2, WriteWitness.NONE));
+        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7, List.of())), 0, 1, 2, 3, 4);
+        witnesses.set(0, WriteWitness.NONE);
+        witnesses.set(1, WriteWitness.NONE);
+        WitnessedSession session = createSession(stored);
+        for (int answerCount = 1; answerCount < witnesses.size(); answerCount++) {
+            assertThat(selectStep(session, IntStream.range(0, answerCount).toArray()))
+                    .isEqualTo(Step.WAIT);
+        }
+
+        assertThat(completeSteps(session, 0, 1, 2, 3, 4).id()).isEqualTo(7);
+    }
+
     private WitnessedSession createSession(MetadataEpoch stored) {
-        return new WitnessedSession(stored, COORDINATOR_COUNT, () -> random.nextLong(1, Long.MAX_VALUE));
+        return new WitnessedSession(stored, witnesses.size(), () -> random.nextLong(1, Long.MAX_VALUE));
     }
 
     private Step selectStep(WitnessedSession session, int... answeringIndexes) {

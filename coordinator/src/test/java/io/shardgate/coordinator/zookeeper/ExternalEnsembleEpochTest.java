@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.coordinator.metadata.MetadataEpoch;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.file.ContinuityDirectory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.CreateMode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +73,38 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
         assertThat(awaitWriter().metadataEpoch).isNotEqualTo(formerEpoch);
     }
 
+    /** Until the rebooted coordinator is listed, the loss of another one starts an epoch. */
+    @Test
+    void rebootedCoordinatorIsListedWhileTheSessionOfItsPredecessorLasts() throws Exception {
+        TestCandidate writer = startTenants();
+        List<Long> formerIds = awaitWriteWitnesses(writer.settings, List.of());
+        TestCandidate rebooted =
+                tenants.stream().filter(tenant -> tenant != writer).findFirst().orElseThrow();
+        try (CuratorFramework client = ZooKeeperClients.createClient(writer.settings)) {
+            client.start();
+            Map<String, byte[]> answersByPath = new HashMap<>();
+            for (String name : client.getChildren().forPath(WitnessChannel.WITNESSES_PATH)) {
+                String path = WitnessChannel.WITNESSES_PATH + "/" + name;
+                answersByPath.put(path, client.getData().forPath(path));
+            }
+            rebooted.close();
+            tenants.remove(rebooted);
+            // A power loss would have left the answer.
+            for (Map.Entry<String, byte[]> answer : answersByPath.entrySet()) {
+                if (client.checkExists().forPath(answer.getKey()) == null) {
+                    client.create().withMode(CreateMode.EPHEMERAL).forPath(answer.getKey(), answer.getValue());
+                }
+            }
+            tenants.add(new TestCandidate(createTenantSettings(
+                    rebooted.settings,
+                    rebooted.settings.coordinatorAddresses(),
+                    rebooted.settings.externalConnectString(),
+                    "rebooted")));
+
+            assertThat(awaitWriteWitnesses(writer.settings, formerIds)).containsAnyElementsOf(formerIds);
+        }
+    }
+
     @Test
     void candidateWithoutItsConnectionYieldsOnlyToAListedOne() {
         MetadataEpoch stored = new MetadataEpoch(
@@ -96,19 +131,25 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
         List<String> addresses =
                 settings.stream().map(ZooKeeperSettings::advertisedAddress).toList();
         for (ZooKeeperSettings own : settings) {
-            tenants.add(new TestCandidate(new ZooKeeperSettings(
-                    own.dataDirectory(),
-                    HOST,
-                    own.listenPort(),
-                    own.advertisedAddress(),
-                    addresses,
-                    connectString,
-                    null,
-                    null)));
+            tenants.add(new TestCandidate(createTenantSettings(own, addresses, connectString, "first")));
         }
         createAwait().until(() -> awaitWriter().writeFormatLevel(FormatLevels.WRITE_WITNESSES));
         awaitWriteWitnesses(settings.getFirst(), List.of());
         return awaitWriter();
+    }
+
+    private static ZooKeeperSettings createTenantSettings(
+            ZooKeeperSettings own, List<String> addresses, String connectString, String bootName) {
+        return new ZooKeeperSettings(
+                own.dataDirectory(),
+                HOST,
+                own.listenPort(),
+                own.advertisedAddress(),
+                addresses,
+                connectString,
+                null,
+                null,
+                new ContinuityDirectory(own.dataDirectory().resolveSibling(bootName)));
     }
 
     private TestCandidate awaitWriter() {

@@ -58,6 +58,7 @@ public sealed interface ControlMessage extends Message {
      * @param commonFormatLevel the newest level that the process and all its connected clients support; 0 from an earlier release
      * @param retainedContinuityId the ID in the record that the process has locked and cannot continue, until its first log write replaces
      *     that record; otherwise 0
+     * @param emptyDirectoryId identifies the data directory until its first join, which stores {@code diskId}; otherwise 0
      */
     @Tag(70)
     record Heartbeat(
@@ -103,7 +104,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(67) @Nullable LogPosition missingLogEnd,
             @Tag(140) long shardBaseIndex,
             @Tag(141) int commonFormatLevel,
-            @Tag(700) long retainedContinuityId)
+            @Tag(700) long retainedContinuityId,
+            @Tag(740) long emptyDirectoryId)
             implements ControlMessage {}
 
     /**
@@ -158,8 +160,8 @@ public sealed interface ControlMessage extends Message {
     record JoinOffer(@Tag(1) long incarnation, @Tag(2) long listVersion) implements ControlMessage {}
 
     /**
-     * From coordinators that have lost the group: the process must ignore every member list below {@code minListVersion}
-     * from now on. Its heartbeats confirm that.
+     * From coordinators that have lost the group or have begun a metadata epoch: the member must ignore every member list below
+     * {@code minListVersion} from now on. Its heartbeats confirm that once it is stored.
      */
     @Tag(87)
     record ListFence(@Tag(1) long incarnation, @Tag(2) long minListVersion) implements ControlMessage {}

@@ -17,6 +17,17 @@ public record Membership(
         @Tag(3) long groupIdentity) {
     public static final int NO_POSITION = -1;
 
+    /** The versions form ranges of this size. A group enters a new range in each metadata epoch, and so passes every lost list. */
+    private static final long VERSION_RANGE_SIZE = 1L << 32;
+
+    public static long computeNextRangeStart(long version) {
+        return (version / VERSION_RANGE_SIZE + 1) * VERSION_RANGE_SIZE;
+    }
+
+    public boolean precedesRangeOf(long otherVersion) {
+        return computeNextRangeStart(version) <= otherVersion;
+    }
+
     public boolean hasMember(String nodeId) {
         return findPosition(nodeId) != NO_POSITION;
     }

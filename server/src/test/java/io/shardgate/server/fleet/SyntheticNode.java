@@ -8,6 +8,7 @@ import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinOffer;
+import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.message.Message;
@@ -49,6 +50,7 @@ final class SyntheticNode implements StateMachine {
     private JoinGrant grant;
     private Membership membership;
     private long joinListVersion;
+    private long minListVersion;
     private long term;
     private long lastTerm;
     private long lastIndex;
@@ -83,6 +85,7 @@ final class SyntheticNode implements StateMachine {
                     sendHeartbeat(true);
                 }
             }
+            case ListFence fence -> minListVersion = fence.minListVersion();
             case JoinOffer offer -> joinListVersion = offer.listVersion();
             case JoinGrant received
             when grant == null -> {
@@ -188,7 +191,7 @@ final class SyntheticNode implements StateMachine {
                 reports,
                 incarnation,
                 joinListVersion,
-                0,
+                minListVersion,
                 lastTerm,
                 Membership.NO_POSITION,
                 false,
@@ -208,6 +211,7 @@ final class SyntheticNode implements StateMachine {
                 null,
                 0,
                 FormatLevels.MAX_SUPPORTED,
+                0,
                 0);
         if (elected != null) {
             elected.sendMessage(heartbeat);

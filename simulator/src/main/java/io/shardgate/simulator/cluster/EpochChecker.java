@@ -6,7 +6,9 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import io.shardgate.coordinator.metadata.MetadataEpoch;
 import io.shardgate.coordinator.metadata.WitnessRequest;
 import io.shardgate.coordinator.metadata.WitnessedSession;
+import io.shardgate.coordinator.metadata.WriteWitness;
 import io.shardgate.simulator.runtime.InvariantViolation;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +42,38 @@ final class EpochChecker {
         lastEffective = isLate ? lastEffective : version;
     }
 
+    /** A write is in effect once a majority of its witnesses has recorded it, even if its writer never learns of that. */
+    void recordWitnessState(MetadataVersion version, WriteWitness state) {
+        WitnessRequest request = version.epoch.request();
+        if (request == null
+                || !version.epoch.hasWriteWitnesses()
+                || request.version().ballot() != request.ballot()
+                || state.ballot() != request.ballot()
+                || !state.version().equals(request.version())) {
+            return;
+        }
+        boolean wasInEffect = hasMajorities(request, version.recordedWitnessIds);
+        version.recordedWitnessIds.add(state.id());
+        if (!wasInEffect && hasMajorities(request, version.recordedWitnessIds)) {
+            recordEffect(version);
+        }
+    }
+
+    private static boolean hasMajorities(WitnessRequest request, Collection<Long> witnessIds) {
+        return Stream.of(request.witnessIds(), request.formerWitnessIds())
+                .allMatch(ids -> ids.isEmpty()
+                        || ids.stream()
+                                        .filter(id -> id != 0 && witnessIds.contains(id))
+                                        .count()
+                                >= 2);
+    }
+
+    /** Returns the action that excuses the loss of all later writes, for a rollback that includes every witness. */
+    Runnable saveLastEffect() {
+        MetadataVersion saved = lastEffective;
+        return () -> lastEffective = saved;
+    }
+
     void recordRollback(MetadataVersion current, MetadataVersion restored) {
         if (restored.writeNumber != current.writeNumber) {
             rolledBackEpochIds.add(restored.epoch.id());
@@ -54,12 +88,7 @@ final class EpochChecker {
         }
         boolean hasTimedOut = waitNanos >= WitnessedSession.TIMEOUT_MILLIS * MILLISECOND;
         List<Long> usableIds = hasTimedOut ? witnesses.listResponsiveIds(SECOND) : witnesses.listRecordedIds();
-        if (Stream.of(request.witnessIds(), request.formerWitnessIds())
-                .allMatch(ids -> ids.isEmpty()
-                        || ids.stream()
-                                        .filter(id -> id != 0 && usableIds.contains(id))
-                                        .count()
-                                >= 2)) {
+        if (hasMajorities(request, usableIds)) {
             throw new InvariantViolation(
                     "EpochEndsForCause", "an election has left " + stored + " beside witnessIds=" + usableIds);
         }

@@ -8,6 +8,7 @@ import io.shardgate.coordinator.metadata.MetadataEpoch;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.metadata.WitnessedSession;
+import io.shardgate.coordinator.metadata.WriteWitness;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -50,7 +51,11 @@ public final class MetadataEnsemble {
         this.context = context;
         this.epochs = new MetadataEpochs(context);
         this.witnesses = new WriteWitnesses(
-                context, () -> isAvailable ? version.epoch : null, this::chooseLatencyNanos, this::notifyWriters);
+                context,
+                () -> isAvailable ? version : null,
+                this::chooseLatencyNanos,
+                this::checkWitnessState,
+                this::notifyWriters);
         this.checker = new EpochChecker(witnesses);
         context.scheduler().scheduleAction(MILLISECOND, this::runElection);
     }
@@ -115,6 +120,22 @@ public final class MetadataEnsemble {
         replaceContents(oldContents);
     }
 
+    /**
+     * Lets the stopped coordinators start on other hosts, with copies of their directories. The returned action, which needs them stopped
+     * too, returns them to their former directories and continuity records. No coordinator can tell that from a restart.
+     */
+    public Runnable moveToOtherHosts() {
+        Map<String, byte[]> formerContents = copyContents();
+        Runnable recordRestore = witnesses.saveRecords();
+        Runnable checkerRestore = checker.saveLastEffect();
+        restoreContents(formerContents);
+        return () -> {
+            restoreContents(formerContents);
+            recordRestore.run();
+            checkerRestore.run();
+        };
+    }
+
     void eraseRecord(Host host) {
         epochs.eraseRecord(host.getAddress());
         witnesses.eraseRecord(host.getAddress());
@@ -171,6 +192,10 @@ public final class MetadataEnsemble {
             elected.session = new Session(elected);
             elected.session.beginElection();
         }
+    }
+
+    private void checkWitnessState(MetadataVersion stored, WriteWitness state) {
+        checker.recordWitnessState(stored, state);
     }
 
     private void notifyWriters() {

@@ -1,6 +1,8 @@
 package io.shardgate.simulator.cluster;
 
 import io.shardgate.coordinator.metadata.MetadataEpoch;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the store holds beside its entries, and the history that has led to it. */
@@ -11,6 +13,7 @@ final class MetadataVersion {
     final long writeNumber;
 
     final MetadataEpoch epoch;
+    final List<Long> recordedWitnessIds = new ArrayList<>();
     private final @Nullable MetadataVersion predecessor;
 
     MetadataVersion(long writeNumber, MetadataEpoch epoch, @Nullable MetadataVersion predecessor) {

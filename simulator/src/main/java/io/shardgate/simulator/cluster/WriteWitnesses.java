@@ -2,7 +2,6 @@ package io.shardgate.simulator.cluster;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
-import io.shardgate.coordinator.metadata.MetadataEpoch;
 import io.shardgate.coordinator.metadata.WriteWitness;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,21 +34,24 @@ final class WriteWitnesses {
     }
 
     private final SimulationContext context;
-    private final Supplier<@Nullable MetadataEpoch> storedEpoch;
+    private final Supplier<@Nullable MetadataVersion> storedVersion;
     private final LongSupplier latencyNanos;
+    private final BiConsumer<MetadataVersion, WriteWitness> recordListener;
     private final Runnable answerListener;
     private final List<Session> sessions = new ArrayList<>();
     private final Map<String, WriteWitness> recordedStatesByAddress = new HashMap<>();
     private long lastId;
 
-    /** {@code storedEpoch} returns null while the store is unavailable. */
+    /** {@code storedVersion} returns null while the store is unavailable. */
     WriteWitnesses(
             SimulationContext context,
-            Supplier<@Nullable MetadataEpoch> storedEpoch,
+            Supplier<@Nullable MetadataVersion> storedVersion,
             LongSupplier latencyNanos,
+            BiConsumer<MetadataVersion, WriteWitness> recordListener,
             Runnable answerListener) {
+        this.recordListener = recordListener;
         this.context = context;
-        this.storedEpoch = storedEpoch;
+        this.storedVersion = storedVersion;
         this.latencyNanos = latencyNanos;
         this.answerListener = answerListener;
     }
@@ -63,6 +66,12 @@ final class WriteWitnesses {
 
     void eraseAllRecords() {
         recordedStatesByAddress.clear();
+    }
+
+    /** Returns the action that brings the present records back. */
+    Runnable saveRecords() {
+        Map<String, WriteWitness> saved = Map.copyOf(recordedStatesByAddress);
+        return () -> recordedStatesByAddress.putAll(saved);
     }
 
     /** A store that has lost writes has lost the answers too. */
@@ -114,30 +123,38 @@ final class WriteWitnesses {
     }
 
     private void notifyWitness(Session session) {
-        MetadataEpoch stored = storedEpoch.get();
+        MetadataVersion stored = storedVersion.get();
         if (stored == null || session.isAnswering || session.process.isStopped()) {
             return;
         }
         WriteWitness state = getState(session);
         boolean isPublished = state.equals(session.answer) || state.equals(WriteWitness.NONE);
-        if (!isPublished || !state.recordEpoch(stored, -1).equals(state)) {
+        if (!isPublished || !state.recordEpoch(stored.epoch, -1).equals(state)) {
             session.isAnswering = true;
             runAfterLatency(session, () -> recordRequest(session, stored));
         }
     }
 
     /** The store may have changed, or lost {@code stored}, since it was read. */
-    private void recordRequest(Session session, MetadataEpoch stored) {
-        WriteWitness state = getState(session).recordEpoch(stored, ++lastId);
+    private void recordRequest(Session session, MetadataVersion stored) {
+        WriteWitness state = getState(session).recordEpoch(stored.epoch, ++lastId);
         recordedStatesByAddress.put(session.process.getAddress(), state);
+        recordListener.accept(stored, state);
         runAfterLatency(session, () -> {
             session.isAnswering = false;
-            if (storedEpoch.get() != null) {
+            if (storedVersion.get() != null) {
+                deleteFormerAnswers(session);
                 session.answer = state;
                 answerListener.run();
                 notifyWitness(session);
             }
         });
+    }
+
+    private void deleteFormerAnswers(Session successor) {
+        sessions.stream()
+                .filter(session -> session.process.getAddress().equals(successor.process.getAddress()))
+                .forEach(session -> session.answer = null);
     }
 
     private void runAfterLatency(Session session, Runnable action) {

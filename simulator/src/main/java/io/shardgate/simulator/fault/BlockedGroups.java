@@ -10,9 +10,11 @@ import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -52,6 +54,9 @@ final class BlockedGroups implements NetworkObserver {
     private final Map<Position, Long> readmissionNanosByPosition = new HashMap<>();
 
     private final Map<Integer, Long> appointedTermsByGroupId = new HashMap<>();
+    /** The heartbeat of the process that each entry of a member list was granted to. A rollback deletes the entries that it undoes. */
+    private final Map<Member, Heartbeat> joinRequestsByMember = new HashMap<>();
+
     private boolean isMetadataRolledBack;
 
     BlockedGroups(SimulatedCluster cluster) {
@@ -62,9 +67,14 @@ final class BlockedGroups implements NetworkObserver {
     void recordMetadataRollback() {
         isMetadataRolledBack = true;
         exclusionNanosByPosition.clear();
-        StoredMetadata.decodeEntries(cluster.getMetadata().copyContents())
-                .groups()
-                .forEach(group -> appointedTermsByGroupId.put(group.groupId(), group.appointedTerm()));
+        Set<Member> storedMembers = new HashSet<>();
+        for (GroupRecord group : StoredMetadata.decodeEntries(
+                        cluster.getMetadata().copyContents())
+                .groups()) {
+            appointedTermsByGroupId.put(group.groupId(), group.appointedTerm());
+            storedMembers.addAll(group.membership().members());
+        }
+        joinRequestsByMember.keySet().retainAll(storedMembers);
     }
 
     @Override
@@ -90,6 +100,11 @@ final class BlockedGroups implements NetworkObserver {
             case Appoint appoint ->
                 Optional.ofNullable(heartbeatsByHost.get(envelope.receiver()))
                         .ifPresent(appointee -> checkAppointment(appointee, appoint));
+            case JoinGrant grant ->
+                Optional.ofNullable(heartbeatsByHost.get(envelope.receiver()))
+                        .filter(request -> request.incarnation() == grant.incarnation())
+                        .ifPresent(request ->
+                                joinRequestsByMember.put(grant.membership().getMember(request.nodeId()), request));
             case AdminReply reply when reply.result() instanceof Pending(String reason) -> restartFormerMembers(reason);
             default -> {}
         }
@@ -164,13 +179,16 @@ final class BlockedGroups implements NetworkObserver {
             for (StorageHost host : cluster.listStorageHosts()) {
                 if (host.isRunning()
                         && (((host.getStatus().isBlank() || hasLostLastCopyOfEntry(host)) && isBlockedWithout(host))
-                                || (host.getStatus().isBlank() && isUnconfirmedWithout(host))
+                                || (host.getStatus().isBlank()
+                                        && isUnconfirmedWithout(host)
+                                        && !canConfirmOnRebuildingDisk(host))
                                 || hasOnlyDisksFromAfterRollback(host.getGroupId()))
                         && recoveredGroupIds.add(host.getGroupId())) {
-                    AdminCommand command =
-                            host.getStatus().isBlank() && cluster.getRecordLifetime() == RecordLifetime.PROCESS
-                                    ? new AdminCommand.ResumeGroups(List.of(host.getGroupId()))
-                                    : new AdminCommand.RecoverGroup(host.getGroupId());
+                    AdminCommand command = host.getStatus().isBlank()
+                                    && cluster.getRecordLifetime() == RecordLifetime.PROCESS
+                                    && havePeersListedDisks(host)
+                            ? new AdminCommand.ResumeGroups(List.of(host.getGroupId()))
+                            : new AdminCommand.RecoverGroup(host.getGroupId());
                     cluster.getAdmin()
                             .sendCommand(
                                     command,
@@ -180,6 +198,28 @@ final class BlockedGroups implements NetworkObserver {
             }
             scheduleRecoveries();
         });
+    }
+
+    /** The disk on which the metadata has granted the position's last join confirms a group beside the two listed ones. */
+    private boolean canConfirmOnRebuildingDisk(StorageHost host) {
+        GroupRecord group = readGroup(host.getGroupId());
+        Heartbeat request = joinRequestsByMember.get(group.membership().getMember(host.getNodeId()));
+        Heartbeat status = host.getStatus();
+        return request != null
+                && (request.diskId() == status.diskId()
+                        || (status.emptyDirectoryId() != 0 && request.emptyDirectoryId() == status.emptyDirectoryId()))
+                && status.term() <= group.allocatedTerm()
+                && havePeersListedDisks(host);
+    }
+
+    private boolean havePeersListedDisks(StorageHost host) {
+        Membership stored = readGroup(host.getGroupId()).membership();
+        return cluster.getGroupHosts(host.getGroupId()).stream()
+                        .filter(peer -> peer.isRunning() && !peer.equals(host))
+                        .filter(peer -> stored.hasDisk(
+                                peer.getNodeId(), peer.getStatus().diskId()))
+                        .count()
+                >= 2;
     }
 
     /** Returns whether three members have restarted on disks that their own lists name, and that only older metadata does not. */

@@ -18,12 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class LocalMember {
     public static final String FILE_NAME = "member";
     static final RecordCodec<Saved> CODEC = new RecordCodec<>(Saved.class);
+    private static final String DIRECTORY_FILE_NAME = "directory";
+    private static final RecordCodec<SavedDirectory> DIRECTORY_CODEC = new RecordCodec<>(SavedDirectory.class);
 
     /**
      * The content of the member file.
      *
      * @param fenceAttemptId the attempt answered in {@code term}, or 0
      * @param diskId 0 in a migrated file
+     * @param minListVersion see {@link ListFence}
      */
     record Saved(
             @Tag(1) String nodeId,
@@ -33,10 +36,15 @@ public final class LocalMember {
             @Tag(5) long fenceAttemptId,
             @Tag(6) @Nullable Membership membership,
             @Tag(7) boolean isBlank,
-            @Tag(8) long diskId) {} // Format 3 has a component with tag 9.
+            @Tag(8) long diskId, // Format 3 has a component with tag 9.
+            @Tag(740) long minListVersion) {}
+
+    /** Written at the first start. It is not the disk ID, or a copy from before the first join would pass for the listed disk. */
+    private record SavedDirectory(@Tag(1) long emptyDirectoryId) {}
 
     private final NodeContext context;
     private final ContinuityRecorder continuity;
+    private final long emptyDirectoryId;
     private long incarnation;
     private long diskId;
     private long clusterId;
@@ -53,6 +61,7 @@ public final class LocalMember {
 
     private long joinListVersion;
     private long minListVersion;
+    private long confirmedMinListVersion;
     private boolean hasJoined;
     private boolean isLogVerified;
     private boolean areStoresVerified;
@@ -77,10 +86,13 @@ public final class LocalMember {
             membership = saved.membership();
             isBlank = saved.isBlank();
             savedDiskId = saved.diskId();
+            minListVersion = saved.minListVersion();
         }
         diskId = savedDiskId != 0 ? savedDiskId : createRandomId();
         continuity = new ContinuityRecorder(context.disk(), diskId, clusterId, term, incarnation);
-        joinListVersion = membership == null ? 0 : membership.version();
+        emptyDirectoryId = content == null ? loadEmptyDirectoryId() : 0;
+        confirmedMinListVersion = minListVersion;
+        joinListVersion = Math.max(minListVersion, membership == null ? 0 : membership.version());
         submitted = createSaved();
         stored = submitted;
         if (content != null && savedDiskId == 0) {
@@ -104,6 +116,11 @@ public final class LocalMember {
 
     public long getDiskId() {
         return stored.diskId();
+    }
+
+    /** Returns an ID that survives a restart, until the first join stores the disk ID; then 0. */
+    public long getEmptyDirectoryId() {
+        return stored.clusterId() == 0 ? emptyDirectoryId : 0;
     }
 
     public long getClusterId() {
@@ -138,6 +155,11 @@ public final class LocalMember {
 
     public long getMinListVersion() {
         return minListVersion;
+    }
+
+    /** Returns the limit that later processes on this disk will have too, if it has joined a group. */
+    public long getConfirmedMinListVersion() {
+        return confirmedMinListVersion;
     }
 
     /** Returns whether the stored member list lacks this disk. */
@@ -182,10 +204,15 @@ public final class LocalMember {
         return true;
     }
 
-    /** The limit is not stored, because a restarted process takes its first list from the coordinator that it joins. */
-    public void fenceLists(ListFence fence) {
-        if (fence.incarnation() == incarnation) {
-            minListVersion = Math.max(minListVersion, fence.minListVersion());
+    /** Runs {@code callback} once a higher limit is stored. A disk that has never joined gets no member file. */
+    public void fenceLists(ListFence fence, Runnable callback) {
+        if (fence.incarnation() == incarnation && fence.minListVersion() > minListVersion) {
+            minListVersion = fence.minListVersion();
+            joinListVersion = Math.max(joinListVersion, minListVersion);
+            saveMember(() -> {
+                confirmedMinListVersion = fence.minListVersion();
+                callback.run();
+            });
         }
     }
 
@@ -288,6 +315,15 @@ public final class LocalMember {
         areStoresVerified = false;
     }
 
+    private long loadEmptyDirectoryId() {
+        byte[] content = context.disk().readStateFile(DIRECTORY_FILE_NAME);
+        if (content != null) {
+            return DIRECTORY_CODEC.decodeRecord(content).emptyDirectoryId();
+        }
+        context.disk().writeStateFile(DIRECTORY_FILE_NAME, DIRECTORY_CODEC.encodeRecord(new SavedDirectory(diskId)));
+        return diskId;
+    }
+
     private long createRandomId() {
         return context.environment().getRandom().nextLong() | 1;
     }
@@ -302,6 +338,15 @@ public final class LocalMember {
     }
 
     private Saved createSaved() {
-        return new Saved(getNodeId(), clusterId, groupId, term, fenceAttemptId, membership, isBlank, diskId);
+        return new Saved(
+                getNodeId(),
+                clusterId,
+                groupId,
+                term,
+                fenceAttemptId,
+                membership,
+                isBlank,
+                diskId,
+                clusterId == 0 ? 0 : minListVersion);
     }
 }

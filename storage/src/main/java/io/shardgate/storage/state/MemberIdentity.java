@@ -19,6 +19,7 @@ public record MemberIdentity(String nodeId, long clusterId, int groupId, long di
                 saved.fenceAttemptId(),
                 saved.membership(),
                 saved.isBlank(),
-                saved.diskId()));
+                saved.diskId(),
+                saved.minListVersion()));
     }
 }

@@ -1,0 +1,141 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.simulator.cluster.MetadataEnsemble;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The coordinators run on other hosts, and then return to their former directories and continuity records. They continue the former metadata
+ * epoch, so only the members can show that another epoch has followed it.
+ */
+class FormerCoordinatorHostsTest {
+    private final Scenario scenario = new Scenario(1, 1);
+    private final MetadataEnsemble metadata = scenario.cluster.getMetadata();
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost follower = scenario.getSyncFollower(0);
+    private final StorageHost otherFollower = scenario.getAsyncFollower(0);
+    private long formerEpochId;
+    private DiskImage oldImage;
+    private Runnable coordinatorReturn;
+
+    @BeforeEach
+    void writeFirstValue() {
+        // These checkers would report a loss before the read does.
+        scenario.network.removeObserver(scenario.checkers.replication());
+        scenario.network.removeObserver(scenario.checkers.shards());
+        writeValue("first");
+        scenario.runForMillis(1_000);
+    }
+
+    /** With {@code isJoinFirst}, the follower joins on the old metadata before the deposed primary reports. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void deposedPrimaryGainsNoFollower(boolean isDiskEmpty, boolean isJoinFirst) {
+        moveCoordinators();
+        scenario.runForMillis(3_000);
+        Fault partition = isolatePrimary();
+        scenario.awaitFailover(primary);
+        writeValue("last");
+
+        returnCoordinators(isDiskEmpty ? new DiskImage() : oldImage);
+        Fault delay = scenario.cutFromCoordinators(isJoinFirst ? primary : follower);
+        partition.endFault();
+        scenario.runForMillis(5_000);
+        delay.endFault();
+
+        assertGroupWaits();
+        if (!isDiskEmpty) {
+            assertOtherFollowerRestoresLastValue();
+        }
+    }
+
+    /** The primary has reported in the later epoch, but has never joined there. */
+    @Test
+    void restartedPrimaryShowsTheLaterEpoch() {
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        Fault grantLoss =
+                scenario.network.dropMessages(Scenario.hasType(JoinGrant.class).and(Scenario.hasReceiver(primary)));
+        moveCoordinators();
+        primary.killProcess();
+        List.of(primary, otherFollower).forEach(Host::startProcess);
+        scenario.awaitFailover(primary);
+        writeValue("last");
+        primary.killProcess();
+        grantLoss.endFault();
+
+        returnCoordinators(oldImage);
+        primary.startProcess();
+
+        assertGroupWaits();
+        assertOtherFollowerRestoresLastValue();
+    }
+
+    @Test
+    void intactGroupContinuesWithoutAnOperator() {
+        moveCoordinators();
+        scenario.runForMillis(3_000);
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        coordinatorReturn.run();
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        scenario.runForMillis(3_000);
+
+        primary.killProcess();
+
+        scenario.awaitFailover(primary);
+        assertThat(metadata.getEpochId()).isEqualTo(formerEpochId);
+        writeValue("last");
+    }
+
+    private void moveCoordinators() {
+        oldImage = follower.getImage().createCopy();
+        formerEpochId = metadata.getEpochId();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        coordinatorReturn = metadata.moveToOtherHosts();
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+    }
+
+    private Fault isolatePrimary() {
+        return scenario.network.dropMessages(Scenario.hasSender(primary).or(Scenario.hasReceiver(primary)));
+    }
+
+    /** The other follower stays down. The routers restart, and so forget the later term. */
+    private void returnCoordinators(DiskImage followerImage) {
+        assertThat(metadata.getEpochId()).isNotEqualTo(formerEpochId);
+        List<Host> hosts = scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(primary))
+                .toList();
+        hosts.forEach(Host::killProcess);
+        scenario.runForMillis(5_000);
+        coordinatorReturn.run();
+        follower.cutPower();
+        follower.replaceImage(followerImage);
+        hosts.stream().filter(host -> !host.equals(otherFollower)).forEach(Host::startProcess);
+    }
+
+    private void assertGroupWaits() {
+        scenario.runForMillis(30_000);
+        assertThat(metadata.getEpochId()).isEqualTo(formerEpochId);
+        assertThat(scenario.runCommand("GET", "sword").toString()).contains("CLUSTERDOWN");
+    }
+
+    private void assertOtherFollowerRestoresLastValue() {
+        otherFollower.startProcess();
+        scenario.runForMillis(30_000);
+        assertThat(scenario.runCommand("GET", "sword")).hasToString("last");
+    }
+
+    private void writeValue(String value) {
+        scenario.retryUntilSuccess(callback -> callback.accept(scenario.runCommand("SET", "sword", value)));
+    }
+}
