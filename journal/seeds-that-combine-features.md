@@ -39,4 +39,4 @@ Each seed now [draws them independently](../docs/internals/simulator.md#features
 ## Open
 
 Seed 400026 fails `Liveness` at b0839ea2. One follower is rebuilt, the other's disk is emptied, and the metadata is rolled back four times. The primary then stays in term 1 and asks for a new term, which it never gets. It
-sends its verified follower no further entries, and `status` says that no running member can prove that it has every committed write. The simulated operator's conditions do not cover this state. No fix was attempted.
+sends its verified follower no further entries, and `status` says that no running member can prove that it has every committed write. The simulated operator's conditions do not cover this state. It has [its own entry](bugs/readmission-beside-a-lost-disk.md).

@@ -12,19 +12,17 @@ Independent model testers and fixers noted these from reading the code. None has
 | Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
 | Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
 | Recovery | During a split, `group recover --dry-run` predicted a loss for both children in 2 of 8 runs, although the recovery lost nothing (seen). |
-| Epoch | With five external coordinators, unlisted witnesses that answer first may end the epoch. A fault just after `cluster upgrade`, and an ensemble that is restored backward and then forward, are untested. |
 | Epoch | Two failovers with an external ZooKeeper took about 16 s on an overloaded host (seen). |
 
 These checks are weaker than they were, by the reading of independent models:
 
 | Check | What it excuses |
 |---|---|
-| `BlockedGroups` | A wait beside any blank member in a new epoch, even the disk of a recorded rebuild, which must need no operator |
 | `LedgerWorkload` | A refused token of the original cluster, even if the refusal preceded the restore |
 | The simulator's `ShardChecker` | The sequence of every reply to a cancellation that was delivered twice, even of the one that logged it |
-| `EpochKeepsWrites` | Metadata writes that took no effect |
 | `ThirdCopyBatchingTest` | One slow reply; it bounds each send and the mean |
 | `OutvotedPointRestoreTest` | It runs no restore. The command's refusal is tested only with a copy's points. |
 
 These arguments that no fix exists await an independent attempt to refute them: [a copy that writes first](bugs/cluster-copy-writes-into-archive.md), a migration's unfenced replica,
-[coordinators that return to former hosts](metadata-epoch.md), and the replies that futures retain.
+[a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),
+[a readmission beside a lost disk](bugs/readmission-beside-a-lost-disk.md), and the replies that futures retain.

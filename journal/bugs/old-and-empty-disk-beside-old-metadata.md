@@ -17,7 +17,10 @@ no log is then appointed unless it is complete (`UnattendedResumeTest.powerLossI
 
 **Cost.** In a new epoch, a member that has lost its disk counts as down until the group is confirmed. That is affordable only because [one zone's fault begins no epoch](zone-crash-begins-an-epoch.md).
 
-**Still open.** An empty disk stores its ID with its first join. A power loss between its assignment and that join looks like the loss of that disk, and must need no operator, so any disk counts
-beside metadata from that interval. Closing it needs an ID that every directory stores at its first start.
+**Before the first join.** An empty disk stored its ID only with its first join, and a power loss before that must need no operator. Any disk therefore counted beside metadata from that interval, and beside a spare that had
+not joined yet, which lost the write again. A directory now stores an ID at its first start, and the metadata notes it when it assigns the disk.
 
-**Tests.** `HostSnapshotTest`, of which `snapshotsFromTheFirstJoinOfAnEmptyDiskLoseNoWriteIfThatDiskIsLostToo` is expected to fail.
+Storing the disk ID itself at that start was rejected. A copy from before the first join would then pass for the listed disk, with an empty log, and two such copies would outvote
+a lagging member. The cost is one small file. A member of 0.3.0 has no such ID, so its group waits after a power loss in that interval.
+
+**Tests.** `HostSnapshotTest`, and `UnattendedResumeTest.powerLossPrecedesTheFirstJoinOfAnEmptyDisk`.

@@ -54,3 +54,20 @@ have the state of the harmless run.
 A and the clone cannot tell their run from those reboots. So each rule only moves the wait to a fault of no more hosts.
 
 **Result.** The group waits. `GroupConfirmationTest.supersededProcessThatStillRunsDoesNotConfirmTheGroup` is the harmful run, and `UnattendedResumeTest.primaryIsLostWhileTwoCoordinatorsReboot` the harmless one, in both safe ways.
+
+## The same, while one coordinator is lost and another reboots
+
+**Argument.** Let B, C and the third coordinator be cut off. The other two list a clone of B, which commits with A. A, the clone and one coordinator fail, and the other returns from a snapshot without its record. B, C and
+both running coordinators have the state of the harmless run. A third model tried to refute this:
+
+| Attempt | Why it fails |
+|---|---|
+| Let the third coordinator record each write too | Being cut off looks like being down, and one coordinator may be down |
+| Trust the rebooted coordinator's disk | One old disk would undo metadata unnoticed |
+| Let the members witness the list, as they do [for epochs](coordinator-returns-to-former-directory.md#across-hosts) | A and the clone have the inputs of B's reboot beside an excluded C, which must resume. They share no process with B and C. |
+| Use the primary's closed connections as evidence that it ran until the fault | They close in the same way once the partition ends |
+
+**Result.** The group waits. `UnattendedResumeTest.primaryIsLostWithTheElectedCoordinatorWhileAnotherReboots` tests both safe ways.
+
+Seed 5109321 at adc595ef is the same kind of limit: two restarted members beside a lost disk, in a new epoch. Its metadata listed neither of their disks, so `group resume`, which the simulated operator chose, was refused. It now
+runs `group recover` there, as `status` advises (`UnattendedResumeTest.forcedRecoveryKeepsTheWritesOfDisksThatOldMetadataLacks`).

@@ -38,4 +38,4 @@ In two of the waiting groups, the records were permanent, and an epoch began all
 ensemble does. In 4210867, the leader stopped before it had stored the witness ID of a coordinator that had just returned. Random seeds therefore do not check that permanent
 records avoid the wait; `ContinuityRecordTest` does.
 
-At commit adc595ef, 2 of 14,000 new seeds failed: 5102563, and 5109321, which is [open](../../README.md#known-issues).
+At commit adc595ef, 2 of 14,000 new seeds failed: 5102563, and 5109321, which is [a limit](restarts-that-look-like-restores.md).

@@ -33,3 +33,11 @@ continues, which breaks P1. [Real processes showed that loss](commits-without-a-
 **No primary may be appointed after a disk is lost and the primary restarts before the exclusion.** Let a write commit on the primary and on the disk that is then lost,
 and let the primary return without its last batch. All three members and the coordinators are in the same state as in a schedule without that write. A rule that resumes
 there loses it here, silently. `LostDiskTest.blankFollowerDoesNotConfirmThePrimarysOldDisk` holds such a write.
+
+## After the write witnesses
+
+| Check | Had become | Is now |
+|---|---|---|
+| `BlockedGroups` | Excused a wait beside any blank member in a new epoch | Excuses none if two listed disks run beside the disk on which the metadata has granted the join. It takes that from the messages, not from the coordinator's note. |
+| `EpochKeepsWrites` | Required only the writes on which a coordinator had acted | Also requires each write that a majority of its witnesses has recorded. An earlier write was acknowledged to nobody, and the protocol may lose it. |
+| `SelfHealingSeedTest` | Was deleted as stale | Stays deleted. Its four seeds fail at a56bfad4, and at 8feaf65e each begins with other faults. Two of the three that needed altered stores alter none. |

@@ -10,4 +10,7 @@ the ensemble's leader were killed during a rebuild, the group waited for `group 
 **Fix.** From format level 5, the coordinators [witness each write](../metadata-epoch.md#witnesses-of-each-write); that page has the cost. Below it, a winner without its connection yields to a candidate that may have one, which
 does not help if the ensemble has lost its leader.
 
+**Below level 5** the bug stays open. Witnesses cannot help while a coordinator may be rolled back to 0.3.0. Let two coordinators lose their connections, and the third restart as 0.3.0, list a clone, and fail. The
+ensemble is then restored. The two have the inputs of the zone's crash, and only the raised level excludes that writer. `EpochBeforeUpgradeTest` has the expected failure.
+
 **Tests.** `ExternalEnsembleEpochTest`, `ZoneFaultTest`, and the invariant `EpochEndsForCause` of every simulation.

@@ -161,9 +161,13 @@ class DisputedShardTest {
                         singleGroup.players.getShardPlayers(shardId).getFirst()));
             }
         }
+        StorageHost primary = singleGroup.getPrimary(0);
         StorageHost follower = singleGroup.getAsyncFollower(0);
         for (int shardId = 0; shardId < 2; shardId++) {
-            singleGroup.getPrimary(0).alterStore(findStoreId(follower, shardId), 0);
+            // A scrub that only the primary has begun would see one altered store, and repair it.
+            singleGroup.runUntil(() ->
+                    follower.getStatus().appliedIndex() == primary.getStatus().lastIndex());
+            primary.alterStore(findStoreId(follower, shardId), 0);
             follower.alterStore(findStoreId(follower, shardId), 1);
             groupDamage.waitForProblem("shard " + shardId + " has different content");
         }

@@ -2,12 +2,15 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.ResumeGroups;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,22 @@ class FormerCoordinatorHostsTest {
         assertOtherFollowerRestoresLastValue();
     }
 
+    /** No running process has heard of the later epoch. */
+    @Test
+    @ExpectedFailure("a fresh read after the coordinators' return")
+    void primaryThatAnOperatorHasReplacedGainsNoFollower() {
+        Fault partition = isolatePrimary();
+        moveCoordinators();
+        scenario.runForMillis(10_000);
+        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
+        writeValue("last");
+
+        returnCoordinators(new DiskImage());
+        partition.endFault();
+
+        assertGroupWaits();
+    }
+
     @Test
     void intactGroupContinuesWithoutAnOperator() {
         moveCoordinators();
@@ -126,7 +145,9 @@ class FormerCoordinatorHostsTest {
     private void assertGroupWaits() {
         scenario.runForMillis(30_000);
         assertThat(metadata.getEpochId()).isEqualTo(formerEpochId);
-        assertThat(scenario.runCommand("GET", "sword").toString()).contains("CLUSTERDOWN");
+        assertThat(scenario.runCommand("GET", "sword").toString())
+                .as("a fresh read after the coordinators' return")
+                .contains("CLUSTERDOWN");
     }
 
     private void assertOtherFollowerRestoresLastValue() {

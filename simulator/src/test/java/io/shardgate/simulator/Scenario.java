@@ -333,6 +333,13 @@ final class Scenario {
                 .orElseThrow();
     }
 
+    Host getStandbyCoordinator() {
+        return cluster.getCoordinators().stream()
+                .filter(host -> !host.equals(getElectedCoordinator()))
+                .findFirst()
+                .orElseThrow();
+    }
+
     long startMove(int shardId, int targetGroupId) {
         return runMoveCommand(new AdminCommand.MoveShard(shardId, targetGroupId))
                 .moveId();

@@ -90,10 +90,7 @@ class UnattendedResumeTest {
     void primaryIsLostWithTheElectedCoordinatorWhileAnotherReboots(RecordLifetime lifetime) {
         scenario.cluster.setRecordLifetime(lifetime);
         Host elected = scenario.getElectedCoordinator();
-        Host rebooted = scenario.cluster.getCoordinators().stream()
-                .filter(host -> !host.equals(elected))
-                .findFirst()
-                .orElseThrow();
+        Host rebooted = scenario.getStandbyCoordinator();
         List.of(elected, rebooted, primary).forEach(Host::cutPower);
 
         startBeforeElection(List.of(rebooted));

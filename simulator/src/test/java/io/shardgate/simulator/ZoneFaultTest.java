@@ -66,10 +66,7 @@ class ZoneFaultTest {
         createCluster(true);
         long epochId = metadata.getEpochId();
         Host elected = scenario.getElectedCoordinator();
-        Host rebooted = scenario.cluster.getCoordinators().stream()
-                .filter(host -> !host.equals(elected))
-                .findFirst()
-                .orElseThrow();
+        Host rebooted = scenario.getStandbyCoordinator();
         rebooted.cutPower();
         rebooted.startProcess();
         scenario.runForMillis(600);
@@ -77,6 +74,28 @@ class ZoneFaultTest {
         List.of(elected, scenario.getPrimary(0)).forEach(Host::cutPower);
 
         submitDeposits();
+        assertThat(metadata.getEpochId()).isEqualTo(epochId);
+    }
+
+    /** The answers of the two processes at one address must not count as those of two coordinators. */
+    @Test
+    void electionWaitsForAPausedWitnessWhileAnotherRebootsTwice() {
+        createCluster(true);
+        long epochId = metadata.getEpochId();
+        Host paused = scenario.getElectedCoordinator();
+        Host rebooted = scenario.getStandbyCoordinator();
+        rebooted.cutPower();
+        paused.setPaused(true);
+        scenario.runForMillis(2_000);
+        for (int bootCount = 0; bootCount < 2; bootCount++) {
+            rebooted.cutPower();
+            rebooted.startProcess();
+            scenario.runForMillis(500);
+        }
+
+        paused.setPaused(false);
+
+        scenario.completeMove(0, 1);
         assertThat(metadata.getEpochId()).isEqualTo(epochId);
     }
 

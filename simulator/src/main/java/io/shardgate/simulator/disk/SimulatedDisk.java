@@ -317,10 +317,7 @@ public final class SimulatedDisk implements Disk {
             observer.handleWrite(host, operation);
             process.unwindIfStopped();
         }
-        // A start without this fault draws no number, so the files that it writes do not change a scripted test's
-        // schedule.
-        if ((isStarted || host.writeFailureProbability > 0)
-                && context.random().nextBoolean(host.writeFailureProbability)) {
+        if (context.random().nextBoolean(host.writeFailureProbability)) {
             hasInjectedFailure = true;
             context.recordEvent("disk.writeFailure", host);
             throw new UncheckedIOException(new IOException("injected failure of " + operation + " on " + host));

@@ -1,0 +1,18 @@
+# An intact primary and follower wait in a new epoch beside a lost disk
+
+**Found by** the simulator, with seeds 400026 at b0839ea2 and 7029633 at 8feaf65e. It is open.
+
+**Symptom.** Follower B was excluded, and had caught up. Follower C, which had to commit the readmission, lost its disk, and a metadata epoch began. Primary A asked for a new term, and the group waited for `group resume`.
+
+**Argument.** Let A and B be cut off. C and a clone of A commit in a later term, as in `GroupConfirmationTest`. The clone fails, C loses its disk, and the metadata returns to before the clone's join. A, B, the
+empty C and the coordinators have the inputs of the harmless run.
+
+| Attempt | Why it fails |
+|---|---|
+| Count the readmission once B has it durably | The superseded A can give it to B as well |
+| Count the empty C as a report | That [lost a write](old-and-empty-disk-beside-old-metadata.md) |
+| Forbid the term of C and the clone | They have the inputs of A's reboot beside an excluded B, which must resume |
+
+The simulated operator does not excuse this wait, so such seeds still fail.
+
+**Tests.** `UnattendedResumeTest.epochBeginsWhileOnlyALostDiskCouldCommitAReadmission` is expected to fail, and `operatorResumesAGroupWhoseReadmissionCannotCommit` has the procedure.
