@@ -21,6 +21,7 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.ScrubBegin;
+import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.state.GroupSnapshot;
 import java.util.ArrayList;
@@ -164,9 +165,8 @@ class DisputedShardTest {
         StorageHost primary = singleGroup.getPrimary(0);
         StorageHost follower = singleGroup.getAsyncFollower(0);
         for (int shardId = 0; shardId < 2; shardId++) {
-            // A scrub that only the primary has begun would see one altered store, and repair it.
-            singleGroup.runUntil(() ->
-                    follower.getStatus().appliedIndex() == primary.getStatus().lastIndex());
+            // A running scrub could see only one of the two alterations, and repair that store.
+            singleGroup.runUntilSent(Scenario.hasType(ScrubEnd.class));
             primary.alterStore(findStoreId(follower, shardId), 0);
             follower.alterStore(findStoreId(follower, shardId), 1);
             groupDamage.waitForProblem("shard " + shardId + " has different content");
