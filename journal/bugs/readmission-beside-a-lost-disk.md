@@ -1,6 +1,6 @@
 # An intact primary and follower wait in a new epoch beside a lost disk
 
-**Found by** the simulator, with seeds 400026 at b0839ea2 and 7029633 at 8feaf65e. It is open.
+**Found by** the simulator, with seeds 400026 at b0839ea2, 7029633 at 8feaf65e and 7039776 at 81a60373. It is open.
 
 **Symptom.** Follower B was excluded, and had caught up. Follower C, which had to commit the readmission, lost its disk, and a metadata epoch began. Primary A asked for a new term, and the group waited for `group resume`.
 

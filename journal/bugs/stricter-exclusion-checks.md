@@ -40,4 +40,5 @@ there loses it here, silently. `LostDiskTest.blankFollowerDoesNotConfirmThePrima
 |---|---|---|
 | `BlockedGroups` | Excused a wait beside any blank member in a new epoch | Excuses none if two listed disks run beside the disk on which the metadata has granted the join. It takes that from the messages, not from the coordinator's note. |
 | `EpochKeepsWrites` | Required only the writes on which a coordinator had acted | Also requires each write that a majority of its witnesses has recorded. An earlier write was acknowledged to nobody, and the protocol may lose it. |
+| The same | Took an election's first write at level 5 for acknowledged, although it precedes the witnesses' enrollment (seed 7031030 at 81a60373) | Requires it only once they have recorded a later one. `ZoneFaultTest` has the case. |
 | `SelfHealingSeedTest` | Was deleted as stale | Stays deleted. Its four seeds fail at a56bfad4, and at 8feaf65e each begins with other faults. Two of the three that needed altered stores alter none. |

@@ -10,6 +10,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,25 @@ class ZoneFaultTest {
         }
 
         assertThat(epochIds).doesNotHaveDuplicates();
+    }
+
+    /** Nobody has acted in an epoch that no majority has witnessed, so the former one may continue. */
+    @Test
+    void epochThatOneCoordinatorBeginsAloneLeavesTheFormerOneIntact() {
+        createCluster(false);
+        long epochId = metadata.getEpochId();
+        Host alone = scenario.getElectedCoordinator();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        var currentContents = metadata.copyContents();
+        metadata.restoreContentsThrough(alone, new TreeMap<>(currentContents));
+        alone.startProcess();
+        scenario.runForMillis(2_000);
+        assertThat(metadata.getEpochId()).isNotEqualTo(epochId);
+
+        metadata.restoreContentsThrough(alone, currentContents);
+        scenario.checkRecovery();
+
+        assertThat(metadata.getEpochId()).isEqualTo(epochId);
     }
 
     @Test

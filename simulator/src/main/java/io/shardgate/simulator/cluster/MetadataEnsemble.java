@@ -377,7 +377,7 @@ public final class MetadataEnsemble {
             }
             version = new MetadataVersion(++writeCount, epoch, version);
             lastVersion = version;
-            if (witnessed == null) {
+            if (witnessed == null && !needsWitnesses()) {
                 checker.recordEffect(version);
             }
             witnesses.notifyWitnesses();
