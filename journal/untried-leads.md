@@ -12,7 +12,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
 | Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
 | Recovery | During a split, `group recover --dry-run` predicted a loss for both children in 2 of 8 runs, although the recovery lost nothing (seen). |
-| Epoch | Two failovers with an external ZooKeeper took about 16 s on an overloaded host (seen). |
 
 These checks are weaker than they were, by the reading of independent models:
 

@@ -234,6 +234,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Old metadata and a superseded spare revived a deposed primary](superseded-spare-revives-a-primary.md)
 - [A survey took an earlier reply for its own](survey-counts-an-earlier-reply.md)
 - [Three members on replaced disks were not told which disks to use](three-former-disks.md)
+- [A power loss during a rebuild needed an operator if the rebuilt member returned at a new address](rebuilding-disk-at-a-new-address.md)
 - [The answer of a crashed coordinator outlived its reboot](answer-of-a-crashed-witness.md)
 - [Two old disks were appointed while the member with the write was joining](appointment-overtakes-a-join.md)
 - [An intact primary and follower wait in a new epoch beside a lost disk](readmission-beside-a-lost-disk.md)

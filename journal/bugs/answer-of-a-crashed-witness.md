@@ -13,4 +13,7 @@ Replacing whichever listed witness has not recorded the last write was rejected:
 
 **Cost.** None. The rebooted coordinator still counts only once it has connected and been listed, which takes a few ZooKeeper commits.
 
+**Rerun.** The tester's script needed no operator in 7 of 7 crashes, and its control in 2 of 2. Writes resumed after 4 to 5 s, or after 15 to 16 s. With `syncLimit=2` instead of 5, the slow cases took 10 s, and were those
+whose zone had ZooKeeper's leader. That delay is the ensemble's own.
+
 **Tests.** `ExternalEnsembleEpochTest.rebootedCoordinatorIsListedWhileTheSessionOfItsPredecessorLasts`, `ZoneFaultTest.zoneCrashJustAfterTheRebootOfAnotherStartsNoEpoch` and `electionWaitsForAPausedWitnessWhileAnotherRebootsTwice`.

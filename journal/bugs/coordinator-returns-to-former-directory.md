@@ -30,6 +30,8 @@ coordinators' inputs. The moved coordinators begin an epoch, and change nothing 
 | Let only joined members store the range | A restarted primary confirms before it joins (`restartedPrimaryShowsTheLaterEpoch`) |
 | Only void the confirmation | The old disk may have joined before the primary reported. The merged list then lets the two commit, so it must revoke that join. |
 
+On real processes, with the former records put back, release 0.3.0 served the older value, and this one continued the former epoch and refused the read (one run each).
+
 **Cost.** A confirmation takes one more metadata write, and one write of each member file. A primary that fails within that time leaves its group unconfirmed. Members of 0.3.0 keep the range only in memory.
 
 **Still open.** `group resume` and `group recover` confirm a group without its primary, which then knows of no later epoch. After the coordinators' return, that primary and an empty disk have the inputs

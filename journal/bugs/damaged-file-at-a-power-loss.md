@@ -15,6 +15,10 @@
 | A second copy of each state file | Covers no log. The previous release would update only one copy, so an outdated one must be recognized after a rollback. |
 | Report the quarantined log's end in the fence reply | The most promising. It needs an intact member file, and a proof that the damage does not hide the log's last batch. |
 
-`group recover` keeps every write if the other two disks are current.
+A second look at the last option found that it closes only part of the bug. The quarantined log would count as a third unproven log that is never appointed. It confirms a primary only if it is not ahead of both others, and a power
+loss under load often leaves the last batch on one disk. That run has the inputs of one in which the batch had committed and its second holder is on an old disk. The same holds if the damage hides the log's end.
+For the remaining runs, the heartbeat, the confirmation and the appointment would all have to trust values read from a damaged directory. That was not built.
+
+`group resume` and `group recover` keep every write if the other two disks are current.
 
 **Test.** `LostDiskTest.groupResumesAfterAPowerLossThatRevealsADamagedFile`. Its variant without permanent records is expected to fail.

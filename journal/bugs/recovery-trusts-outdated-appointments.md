@@ -7,6 +7,8 @@ Only a route of a later term voided the appointments, and restarted or fenced me
 
 **Fix.** A member's log of a later term voids them too. The recovery then derives the appointments from the better log, as it does with empty coordinators.
 
+That seed, and seed 7047704 at 81a60373, pass at their commits with only this change.
+
 **Cost.** None.
 
 **Test.** `RecoveryWithoutAppointmentsTest.entryThatAnUnrecordedTermReplacedIsDropped`.

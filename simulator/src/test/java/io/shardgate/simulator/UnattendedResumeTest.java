@@ -11,6 +11,7 @@ import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinOffer;
 import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -121,6 +122,22 @@ class UnattendedResumeTest {
         hosts.forEach(Host::cutPower);
         joinDelay.endFault();
         startBeforeElection(hosts);
+
+        assertGroupServes();
+    }
+
+    /** That process may join only after the other two, which need its report. */
+    @Test
+    void rebuildingDiskReturnsFromAPowerLossAtANewAddress() {
+        Fault rebuildDelay = scenario.network.dropMessages(Scenario.hasType(FollowRequest.class));
+        otherFollower.replaceImage(new DiskImage());
+        otherFollower.startProcess();
+        scenario.runForMillis(3_000);
+
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        otherFollower.changeAddress(scenario.network.allocateAddress());
+        rebuildDelay.endFault();
+        startBeforeElection(scenario.cluster.getHosts());
 
         assertGroupServes();
     }

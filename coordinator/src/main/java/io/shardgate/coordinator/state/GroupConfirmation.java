@@ -65,9 +65,8 @@ public final class GroupConfirmation {
     /** Returns the members whose reports count once they have stored {@link #getFenceVersion}. */
     public List<Node> listUnfencedNodes() {
         return isPending()
-                ? group.listNodes(node -> isReporting(node)
-                        && hasListedDisk(node.getHeartbeat())
-                        && node.getHeartbeat().minListVersion() < fenceVersion)
+                ? group.listNodes(node ->
+                        reportsFromListedDisk(node) && node.getHeartbeat().minListVersion() < fenceVersion)
                 : List.of();
     }
 
@@ -116,9 +115,11 @@ public final class GroupConfirmation {
     /**
      * Returns whether the third position reports from the disk on which the metadata has seen its rebuild, and has taken part in no later term.
      * Any other unlisted disk may have replaced the only one that shows such a term. A power loss can leave the last batch only on this disk.
+     * A refused process counts too, because one at a new address is refused until the other two have joined.
      */
     private boolean hasRebuildingDisk() {
-        return listReports()
+        return group.listNodes(Node::isRunning).stream()
+                .map(Node::getHeartbeat)
                 .anyMatch(third -> !hasListedDisk(third)
                         && isRebuildingDisk(third)
                         && third.isBlank()
@@ -168,15 +169,13 @@ public final class GroupConfirmation {
     }
 
     List<Heartbeat> listReportsOfListedDisks() {
-        return listReports().filter(this::hasListedDisk).toList();
+        return group.listNodes(this::reportsFromListedDisk).stream()
+                .map(Node::getHeartbeat)
+                .toList();
     }
 
-    private Stream<Heartbeat> listReports() {
-        return group.listNodes(GroupConfirmation::isReporting).stream().map(Node::getHeartbeat);
-    }
-
-    private static boolean isReporting(Node node) {
-        return node.isRunning() && node.getRefusalReason().isEmpty();
+    private boolean reportsFromListedDisk(Node node) {
+        return node.isRunning() && node.getRefusalReason().isEmpty() && hasListedDisk(node.getHeartbeat());
     }
 
     private void confirmReports(List<Heartbeat> reports) {
