@@ -9,4 +9,4 @@ although its report had shown a later log.
 
 **Cost.** Such a group waits if that member is ahead and its disk hangs.
 
-**Test.** `TwoOldDisksTest.groupWaitsForTheMemberWithTheWriteInANewEpoch`, and the mutant `AppointBeforeJoinOfLaterLog`.
+**Test.** `TwoOldDisksTest.noOldDiskIsAppointedWhileTheMemberWithTheWriteJoins`, and the mutant `AppointBeforeJoinOfLaterLog`.

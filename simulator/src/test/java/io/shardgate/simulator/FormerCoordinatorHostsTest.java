@@ -6,13 +6,11 @@ import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
-import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,24 +19,11 @@ import org.junit.jupiter.params.provider.CsvSource;
  * The coordinators run on other hosts, and then return to their former directories and continuity records. They continue the former metadata
  * epoch, so only the members can show that another epoch has followed it.
  */
-class FormerCoordinatorHostsTest {
-    private final Scenario scenario = new Scenario(1, 1);
+class FormerCoordinatorHostsTest extends LostWriteFixture {
     private final MetadataEnsemble metadata = scenario.cluster.getMetadata();
-    private final StorageHost primary = scenario.getPrimary(0);
-    private final StorageHost follower = scenario.getSyncFollower(0);
-    private final StorageHost otherFollower = scenario.getAsyncFollower(0);
     private long formerEpochId;
     private DiskImage oldImage;
     private Runnable coordinatorReturn;
-
-    @BeforeEach
-    void writeFirstValue() {
-        // These checkers would report a loss before the read does.
-        scenario.network.removeObserver(scenario.checkers.replication());
-        scenario.network.removeObserver(scenario.checkers.shards());
-        writeValue("first");
-        scenario.runForMillis(1_000);
-    }
 
     /** With {@code isJoinFirst}, the follower joins on the old metadata before the deposed primary reports. */
     @ParameterizedTest
@@ -46,7 +31,7 @@ class FormerCoordinatorHostsTest {
     void deposedPrimaryGainsNoFollower(boolean isDiskEmpty, boolean isJoinFirst) {
         moveCoordinators();
         scenario.runForMillis(3_000);
-        Fault partition = isolatePrimary();
+        Fault partition = isolateHost(primary);
         scenario.awaitFailover(primary);
         writeValue("last");
 
@@ -88,7 +73,7 @@ class FormerCoordinatorHostsTest {
     @Test
     @ExpectedFailure("a fresh read after the coordinators' return")
     void primaryThatAnOperatorHasReplacedGainsNoFollower() {
-        Fault partition = isolatePrimary();
+        Fault partition = isolateHost(primary);
         moveCoordinators();
         scenario.runForMillis(10_000);
         scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
@@ -124,10 +109,6 @@ class FormerCoordinatorHostsTest {
         scenario.cluster.getCoordinators().forEach(Host::startProcess);
     }
 
-    private Fault isolatePrimary() {
-        return scenario.network.dropMessages(Scenario.hasSender(primary).or(Scenario.hasReceiver(primary)));
-    }
-
     /** The other follower stays down. The routers restart, and so forget the later term. */
     private void returnCoordinators(DiskImage followerImage) {
         assertThat(metadata.getEpochId()).isNotEqualTo(formerEpochId);
@@ -154,9 +135,5 @@ class FormerCoordinatorHostsTest {
         otherFollower.startProcess();
         scenario.runForMillis(30_000);
         assertThat(scenario.runCommand("GET", "sword")).hasToString("last");
-    }
-
-    private void writeValue(String value) {
-        scenario.retryUntilSuccess(callback -> callback.accept(scenario.runCommand("SET", "sword", value)));
     }
 }

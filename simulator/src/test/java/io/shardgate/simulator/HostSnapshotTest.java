@@ -13,27 +13,13 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts return from snapshots that precede an acknowledged write. A fresh read must fail or return that write. */
-class HostSnapshotTest {
-    private final Scenario scenario = new Scenario(1, 1);
-    private final StorageHost primary = scenario.getPrimary(0);
-    private final StorageHost follower = scenario.getSyncFollower(0);
-    private final StorageHost otherFollower = scenario.getAsyncFollower(0);
-
-    @BeforeEach
-    void writeFirstValue() {
-        // These checkers would report a loss before the read does.
-        scenario.network.removeObserver(scenario.checkers.replication());
-        scenario.network.removeObserver(scenario.checkers.shards());
-        writeValue("first");
-        scenario.runForMillis(1_000);
-    }
+class HostSnapshotTest extends LostWriteFixture {
 
     @Test
     void oldDiskAndEmptyDiskBesideOldMetadataLoseNoWrite() {
@@ -84,10 +70,6 @@ class HostSnapshotTest {
             scenario.cluster.getMetadata().restoreContents(oldMetadata);
             member.replaceImage(oldImage);
         };
-    }
-
-    private Fault isolateHost(Host host) {
-        return scenario.network.dropMessages(Scenario.hasSender(host).or(Scenario.hasReceiver(host)));
     }
 
     private void restartAllExcept(Host survivor, Runnable restore, boolean isOtherFollowerEmptied) {
@@ -159,10 +141,6 @@ class HostSnapshotTest {
 
         scenario.runForMillis(30_000);
         assertThat(scenario.runCommand("GET", "sword")).hasToString("last");
-    }
-
-    private void writeValue(String value) {
-        scenario.retryUntilSuccess(callback -> callback.accept(scenario.runCommand("SET", "sword", value)));
     }
 
     private void assertLastWriteIsNotLost() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.FenceReply;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -77,6 +78,21 @@ class TwoOldDisksTest extends RecoveryFixture {
 
         thirdMember.setPaused(false);
         thirdMember.startProcess();
+        scenario.cluster.waitUntilHealthy();
+
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    @Test
+    void noOldDiskIsAppointedWhileTheMemberWithTheWriteJoins() {
+        String token = loseWriteAfterReadmission(thirdMember::killProcess, true);
+        Fault joinDelay =
+                scenario.network.dropMessages(Scenario.hasType(JoinGrant.class).and(Scenario.hasReceiver(thirdMember)));
+        thirdMember.startProcess();
+        scenario.runForMillis(20_000);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+
+        joinDelay.endFault();
         scenario.cluster.waitUntilHealthy();
 
         assertThat(readValue(token)).isEqualTo("1");
