@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            coordinator | root > admin > backup > pool > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
+            coordinator | root > admin > backup > pool > placement, health, balance > membership > recovery > move > state > relay, runtime, zookeeper > metadata
             core | file > disk > clock > runtime > message > admin > topology > row, migration > codec
             transport | http > root > security, metrics
             protocol | admission > command > root

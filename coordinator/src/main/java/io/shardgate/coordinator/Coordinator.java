@@ -1,5 +1,15 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.coordinator.relay.CoordinatorMesh;
+import io.shardgate.coordinator.relay.MessageRelay;
+import io.shardgate.coordinator.relay.RelayedConnections;
+import io.shardgate.core.message.RelayMessage;
+import io.shardgate.core.message.RelayMessage.CoordinatorPing;
+import io.shardgate.core.message.RelayMessage.RelayReply;
+import io.shardgate.core.message.RelayMessage.RelayRequest;
+import io.shardgate.core.message.RelayMessage.RouteProbe;
+import io.shardgate.core.message.RelayMessage.RouteProbeReply;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.store.ObjectStore;
@@ -46,6 +56,9 @@ public final class Coordinator implements StateMachine {
     private final ObjectStore.Factory objectStores;
     private final RouterRegistry routers;
     private final UnansweredNodeRelay relay;
+    private final CoordinatorMesh mesh;
+    private final MessageRelay messageRelay;
+    private final RelayedConnections relayedConnections = new RelayedConnections(this);
     private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
     private long metadataEpoch;
@@ -59,7 +72,9 @@ public final class Coordinator implements StateMachine {
         this.environment = environment;
         this.store = store;
         this.settings = settings;
-        this.relay = new UnansweredNodeRelay(environment, this::listPeerAddresses);
+        this.mesh = new CoordinatorMesh(environment, store, () -> elected != null);
+        this.messageRelay = new MessageRelay(mesh::listPeers);
+        this.relay = new UnansweredNodeRelay(environment, mesh::listPeers);
         this.routers = new RouterRegistry(environment::getNanoTime);
         this.metrics = new CoordinatorMetrics(environment.getMetrics());
     }
@@ -68,11 +83,17 @@ public final class Coordinator implements StateMachine {
     public void handleStart() {
         CoordinatorGauges.registerGauges(environment.getMetrics(), () -> elected);
         store.joinElection(new ElectionListener());
+        mesh.runTicks();
     }
 
     @Override
     public void handleMessage(Peer sender, Message message) {
-        if (message instanceof RouterHeartbeat heartbeat) {
+        if (elected == null) {
+            forwardReport(message);
+        }
+        if (message instanceof RelayMessage relayMessage) {
+            handleRelayMessage(sender, relayMessage);
+        } else if (message instanceof RouterHeartbeat heartbeat) {
             routers.handleHeartbeat(sender, heartbeat);
         } else if (message instanceof AdminRequest request
                 && request.command() instanceof RestoreCluster command
@@ -102,6 +123,8 @@ public final class Coordinator implements StateMachine {
     @Override
     public void handleDisconnect(Peer peer) {
         routers.handleDisconnect(peer);
+        messageRelay.handleDisconnect(peer);
+        relayedConnections.handleDisconnect(peer);
         if (elected != null) {
             elected.handleDisconnect(peer);
         }
@@ -115,6 +138,30 @@ public final class Coordinator implements StateMachine {
     /** Returns whether an appointment would take the log of the sender of {@code heartbeat} as complete. Call it on the state machine's thread. */
     public boolean hasCompleteLog(Heartbeat heartbeat) {
         return elected != null && elected.hasCompleteLog(heartbeat);
+    }
+
+    private void handleRelayMessage(Peer sender, RelayMessage message) {
+        switch (message) {
+            case CoordinatorPing ping -> mesh.recordPing(ping);
+            case RouteProbe probe when elected == null -> messageRelay.forwardProbe(sender, probe);
+            case RouteProbe probe -> sender.sendMessage(new RouteProbeReply(probe.probeId()));
+            case RelayRequest request
+            when request.connectionId() == RelayMessage.OWN_CONNECTION_ID ->
+                messageRelay.forwardRequest(sender, request.payload());
+            case RelayRequest request -> relayedConnections.handleRequest(sender, request, elected != null);
+            case RelayReply reply -> messageRelay.forwardReply(sender, reply);
+            case RouteProbeReply _ -> {}
+        }
+    }
+
+    /** A process sends these reports to every coordinator, without a relay. */
+    private void forwardReport(Message message) {
+        switch (message) {
+            case RouterHeartbeat report -> messageRelay.forwardReport(report.routerId(), report);
+            case CertificateReport report -> messageRelay.forwardReport(report.nodeId(), report);
+            case StallReport report when report.isStalled() -> messageRelay.forwardReport(report.nodeId(), report);
+            default -> {}
+        }
     }
 
     /**
@@ -168,12 +215,6 @@ public final class Coordinator implements StateMachine {
 
     private boolean isCandidate(String nodeId) {
         return candidates.stream().anyMatch(candidate -> candidate.nodeId().equals(nodeId));
-    }
-
-    private List<String> listPeerAddresses() {
-        return store.listCoordinatorAddresses().stream()
-                .filter(address -> !address.equals(store.getOwnAddress()))
-                .toList();
     }
 
     private final class ElectionListener implements MetadataStore.Listener {

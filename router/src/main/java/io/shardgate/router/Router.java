@@ -1,5 +1,6 @@
 package io.shardgate.router;
 
+import io.shardgate.core.message.RelayMessage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -267,6 +268,9 @@ public final class Router implements StateMachine {
     public void handleMessage(Peer sender, Message message) {
         if (message instanceof MapUpdate update) {
             handleMapUpdate(sender, update);
+            return;
+        } else if (message instanceof RelayMessage relayMessage) {
+            subscription.getCoordinatorRoute().handleMessage(sender, relayMessage, this::handleMessage);
             return;
         } else if (message instanceof SlowMemberNotice notice) {
             reachability.handleSlowMember(notice);

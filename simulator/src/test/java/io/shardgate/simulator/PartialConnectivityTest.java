@@ -8,7 +8,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedProcess;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,6 @@ class PartialConnectivityTest {
     }
 
     @Test
-    @ExpectedFailure(WRITE_DESCRIPTION)
     void routersThatReachNeitherThePrimaryNorTheElectedCoordinatorGetAnotherPrimary() {
         cutLinks(scenario.cluster.getRouters(), List.of(primary, elected));
 
@@ -36,7 +34,6 @@ class PartialConnectivityTest {
     }
 
     @Test
-    @ExpectedFailure(WRITE_DESCRIPTION)
     void routerThatRestartsWithoutALinkToTheElectedCoordinatorServes() {
         cutLinks(List.of(scenario.router), List.of(elected));
         scenario.router.killProcess();
@@ -47,7 +44,6 @@ class PartialConnectivityTest {
 
     /** The coordinator keeps its session, as with an external ZooKeeper. */
     @Test
-    @ExpectedFailure(WRITE_DESCRIPTION)
     void groupFailsOverAlthoughNoProcessReachesTheElectedCoordinator() {
         scenario.network.isolateHosts(List.of(elected));
         scenario.runForMillis(10_000);

@@ -1,5 +1,6 @@
 package io.shardgate.storage;
 
+import io.shardgate.core.runtime.CoordinatorRoute;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -19,6 +20,7 @@ final class CoordinatorLink {
     private final Function<Boolean, Heartbeat> heartbeatFactory;
     private final CoalescedTask sendTask;
     private final CoalescedTask reportTask;
+    private final CoordinatorRoute route;
     private @Nullable Peer elected;
     private long lastMessageNanos;
 
@@ -34,6 +36,15 @@ final class CoordinatorLink {
         this.heartbeatFactory = heartbeatFactory;
         this.sendTask = new CoalescedTask(context.environment(), this::sendHeartbeat);
         this.reportTask = new CoalescedTask(context.environment(), () -> requestHeartbeat(true));
+        this.route = new CoordinatorRoute(
+                context.environment(),
+                context.settings().coordinatorAddresses(),
+                sendTask::deferRun,
+                this::handleDisconnect);
+    }
+
+    CoordinatorRoute getRoute() {
+        return route;
     }
 
     boolean isReachable() {
@@ -41,6 +52,7 @@ final class CoordinatorLink {
     }
 
     void recordContact(Peer sender) {
+        route.recordAnswer(sender);
         if (!sender.equals(elected)) {
             needsShardReports = true;
             previous = elected;
@@ -61,6 +73,7 @@ final class CoordinatorLink {
     }
 
     void handleDisconnect(Peer peer) {
+        route.handleDisconnect(peer);
         if (peer.equals(elected)) {
             elected = null;
         } else if (peer.equals(previous)) {
@@ -92,10 +105,8 @@ final class CoordinatorLink {
         if (elected != null && isReachable() && !isPreviousResponsive()) {
             elected.sendMessage(heartbeat);
         } else {
-            for (String address : context.environment()
-                    .getCoordinatorAddresses(context.settings().coordinatorAddresses())) {
-                context.environment().getCoordinatorPeer(address).sendMessage(heartbeat);
-            }
+            route.listPeers().forEach(coordinator -> coordinator.sendMessage(heartbeat));
         }
+        route.sendProbesIfDue(!isReachable());
     }
 }

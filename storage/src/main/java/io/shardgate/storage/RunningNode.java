@@ -1,5 +1,6 @@
 package io.shardgate.storage;
 
+import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -175,6 +176,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     LogCompactor getCompactor() {
         return data.compactor();
+    }
+
+    CoordinatorRoute getCoordinatorRoute() {
+        return coordinator.getRoute();
     }
 
     void handleMessage(Peer sender, Message message) {

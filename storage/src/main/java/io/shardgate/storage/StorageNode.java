@@ -1,5 +1,6 @@
 package io.shardgate.storage;
 
+import io.shardgate.core.message.RelayMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.store.ObjectStore;
@@ -56,7 +57,10 @@ public final class StorageNode implements StateMachine {
 
     @Override
     public void handleMessage(Peer sender, Message message) {
-        if (message instanceof HeartbeatAck ack) {
+        if (message instanceof RelayMessage relayMessage) {
+            requireNonNull(running).getCoordinatorRoute().handleMessage(sender, relayMessage, this::handleMessage);
+            return;
+        } else if (message instanceof HeartbeatAck ack) {
             context.coordinatorClock().recordReading(ack.clock(), context.getNanoTime());
         }
         requireNonNull(running).handleMessage(sender, message);

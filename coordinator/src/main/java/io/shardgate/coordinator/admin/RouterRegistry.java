@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.runtime.RelayedPeer;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -66,6 +67,9 @@ public final class RouterRegistry {
         if (!isRunning(contact)) {
             return Optional.of("router " + routerId + " is down; its last heartbeat was "
                     + NANOSECONDS.toSeconds(getSilenceNanos(contact)) + " s ago");
+        }
+        if (contact.problem().isEmpty() && contact.connection() instanceof RelayedPeer) {
+            return Optional.of("router " + routerId + StatusBuilder.RELAY_PROBLEM);
         }
         return contact.problem().isEmpty()
                 ? Optional.empty()

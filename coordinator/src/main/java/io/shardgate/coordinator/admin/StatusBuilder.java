@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.runtime.RelayedPeer;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -36,6 +37,8 @@ import java.util.stream.Collectors;
 
 /** Builds {@link ClusterStatus} snapshots. */
 public final class StatusBuilder {
+    static final String RELAY_PROBLEM = " reaches the elected coordinator only through another coordinator";
+
     private static final int MAX_ENDED_MOVE_COUNT = 200;
 
     private final CoordinatorContext context;
@@ -142,6 +145,9 @@ public final class StatusBuilder {
         problems.addAll(pools.listProblems());
         problems.addAll(backups.listProblems());
         problems.addAll(placement.listProblems());
+        state.getNodes().values().stream()
+                .filter(node -> node.isRunning() && node.getPeer() instanceof RelayedPeer)
+                .forEach(node -> problems.add(node.getId() + RELAY_PROBLEM));
         problems.addAll(coordinators.listProblems());
         problems.addAll(routers.listProblems());
         return problems;

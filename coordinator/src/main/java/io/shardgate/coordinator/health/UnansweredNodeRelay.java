@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.health;
 
+import io.shardgate.core.runtime.Peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -27,16 +28,16 @@ public final class UnansweredNodeRelay {
     private static final long LOST_PRIMARY_SILENCE_MILLIS = 3_000;
 
     private final Environment environment;
-    private final Supplier<List<String>> peerAddresses;
+    private final Supplier<List<Peer>> otherCoordinators;
     private final CoalescedTask relayTask;
     private final Set<String> nodeIds = new TreeSet<>();
     private final Set<String> joiningNodeIds = new TreeSet<>();
     private final Map<String, Long> contactNanosByNodeId = new TreeMap<>();
     private long lastHeartbeatNanos;
 
-    public UnansweredNodeRelay(Environment environment, Supplier<List<String>> peerAddresses) {
+    public UnansweredNodeRelay(Environment environment, Supplier<List<Peer>> otherCoordinators) {
         this.environment = environment;
-        this.peerAddresses = peerAddresses;
+        this.otherCoordinators = otherCoordinators;
         this.lastHeartbeatNanos = environment.getNanoTime();
         this.relayTask = new CoalescedTask(environment, this::sendReports);
     }
@@ -65,12 +66,11 @@ public final class UnansweredNodeRelay {
         contactNanosByNodeId.values().removeIf(nanos -> environment.getNanoTime() - nanos > CONTACT_VALIDITY_NANOS);
         RelayContacts contacts =
                 new RelayContacts(List.copyOf(contactNanosByNodeId.keySet()), List.copyOf(joiningNodeIds));
-        for (String address : peerAddresses.get()) {
-            environment
-                    .getCoordinatorPeer(address)
+        for (Peer coordinator : otherCoordinators.get()) {
+            coordinator
                     .sendMessage(new StallReport(environment.getNodeId(), false, false, contacts));
             nodeIds.forEach(nodeId ->
-                    environment.getCoordinatorPeer(address).sendMessage(new StallReport(nodeId, false, true)));
+                    coordinator.sendMessage(new StallReport(nodeId, false, true)));
         }
         nodeIds.clear();
         joiningNodeIds.clear();

@@ -12,6 +12,14 @@ public interface MetadataStore {
     /** The only other entry of a cluster that has no group yet. */
     String COORDINATORS_KEY = "coordinators";
 
+    /** Whether a majority of the coordinators can connect to this one. */
+    enum Reachability {
+        UNREACHABLE,
+        REACHABLE,
+        /** It is reachable, and hears no elected coordinator that is. */
+        SUCCESSOR
+    }
+
     /** Receives the changes of this process's election state. */
     interface Listener {
         /**
@@ -89,6 +97,9 @@ public interface MetadataStore {
 
     /** An elected process lets the next candidate take over. */
     default void resignElection() {}
+
+    /** An elected process that is {@code UNREACHABLE} resigns once another candidate is a {@code SUCCESSOR}. */
+    default void setReachability(Reachability reachability) {}
 
     /**
      * Writes and deletes keys atomically, in call order. {@code onDurable} runs only if this process was still elected

@@ -57,9 +57,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private @Nullable EnsembleSupervisor supervisor;
     private @Nullable MemberReplacer replacer;
 
-    // Only the worker uses these three. The connection witness watches only an external ensemble.
+    // Only the worker uses these four. The connection witness watches only an external ensemble.
     private @Nullable WitnessChannel witnessChannel;
     private final ConnectionWitness connectionWitness = new ConnectionWitness();
+    private final SuccessorOffers offers = new SuccessorOffers();
     private Set<String> candidateNames = Set.of();
 
     private volatile @Nullable Thread worker;
@@ -67,6 +68,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private volatile boolean isConnected;
     private volatile boolean isClosed;
     private volatile boolean isResigning;
+    private volatile Reachability reachability = Reachability.REACHABLE;
 
     /**
      * Creates a store that does nothing until {@link #joinElection}.
@@ -165,6 +167,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     @Override
     public void resignElection() {
         isResigning = true;
+    }
+
+    @Override
+    public void setReachability(Reachability newReachability) {
+        reachability = newReachability;
     }
 
     @Override
@@ -303,6 +310,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 return false;
             }
             String path = latch.getOurPath();
+            if (isConnected) {
+                offers.updateOffer(
+                        client.getZookeeperClient().getZooKeeper(),
+                        ZooKeeperClients.getAcl(settings),
+                        reachability == Reachability.SUCCESSOR ? path : null);
+            }
             boolean isMissing =
                     isConnected && (path == null || client.checkExists().forPath(path) == null);
             missingCount = isMissing ? missingCount + 1 : 0;
@@ -349,6 +362,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         ZooKeeper handle = client.getZookeeperClient().getZooKeeper();
         sessionTimeoutMillis = handle.getSessionTimeout();
         FencedSession session = new FencedSession(handle, ZooKeeperClients.getAcl(settings), electionPath);
+        offers.updateOffer(handle, ZooKeeperClients.getAcl(settings), null);
         Map<String, byte[]> contents = session.readAll();
         candidateNames = Set.of();
         reportCandidates(handle, listener);
@@ -390,6 +404,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                     postTask(write.onDurable());
                 }
                 reportCandidates(handle, listener);
+                if (reachability == Reachability.UNREACHABLE && offers.hasOtherOffer(handle, candidateNames)) {
+                    LOGGER.warn("resigning: a majority of the coordinators can connect to another one, and not to this one");
+                    isResigning = true;
+                }
                 if (isResigning
                         || !writer.updateWitnesses()
                         || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {

@@ -11,6 +11,7 @@ public sealed interface Message
                 MoveMessage,
                 ReceiptMessage,
                 RecoveryMessage,
+                RelayMessage,
                 RepairMessage,
                 ReplicationMessage,
                 SurveyMessage,

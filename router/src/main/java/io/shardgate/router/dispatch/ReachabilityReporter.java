@@ -180,6 +180,7 @@ public final class ReachabilityReporter {
     private void sendAlert() {
         nextAlertNanos = environment.getNanoTime() + ALERT_INTERVAL_NANOS;
         subscription.sendToCoordinator(new PrimaryAlert(List.copyOf(suspectsByGroupId.values())));
+        subscription.confirmSubscription();
         suspectsByGroupId.clear();
     }
 }

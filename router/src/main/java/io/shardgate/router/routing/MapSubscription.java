@@ -1,5 +1,6 @@
 package io.shardgate.router.routing;
 
+import io.shardgate.core.runtime.CoordinatorRoute;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.MapMessage.MapSubscribe;
@@ -28,7 +29,7 @@ public final class MapSubscription {
 
     private final Environment environment;
     private final TaskScope.RestartableTimer timer;
-    private final List<String> coordinatorAddresses;
+    private final CoordinatorRoute coordinatorRoute;
     private final RoutingTable routes;
     private final Runnable searchListener;
     /** The routes of terms that the published map has gone back from, until it reaches them again. */
@@ -39,6 +40,7 @@ public final class MapSubscription {
     private @Nullable Peer electedCoordinator;
     private boolean isAwaitingAnswer;
     private long backoffNanos = MIN_BACKOFF_NANOS;
+    private long lastUpdateNanos;
     private long streamId;
     private long version;
 
@@ -47,9 +49,14 @@ public final class MapSubscription {
             Environment environment, List<String> coordinatorAddresses, RoutingTable routes, Runnable searchListener) {
         this.environment = environment;
         this.timer = new TaskScope(environment).createTimer(this::sendSubscription);
-        this.coordinatorAddresses = coordinatorAddresses;
+        this.coordinatorRoute =
+                new CoordinatorRoute(environment, coordinatorAddresses, this::startSearch, this::handleDisconnect);
         this.routes = routes;
         this.searchListener = searchListener;
+    }
+
+    public CoordinatorRoute getCoordinatorRoute() {
+        return coordinatorRoute;
     }
 
     /** Looks for the elected coordinator, and asks it for the updates after the last recorded one. */
@@ -61,6 +68,8 @@ public final class MapSubscription {
 
     /** Records an update of the router's own cluster. Returns false if an earlier update of its stream is missing. */
     public boolean recordUpdate(Peer sender, MapUpdate update) {
+        coordinatorRoute.recordAnswer(sender);
+        lastUpdateNanos = environment.getNanoTime();
         boolean isSameStream = update.streamId() == streamId;
         if (update.baseVersion() != 0 && (!isSameStream || update.baseVersion() > version)) {
             // An earlier update was lost. Repeating the subscription at the recorded version fetches it.
@@ -108,7 +117,17 @@ public final class MapSubscription {
         }
     }
 
+    /** Sends the next keep-alive now, unless the coordinator has just been heard, so that a failed link loses only the first alerts. */
+    public void confirmSubscription() {
+        if (electedCoordinator != null
+                && !isAwaitingAnswer
+                && environment.getNanoTime() - lastUpdateNanos > ANSWER_TIMEOUT_NANOS) {
+            sendSubscription();
+        }
+    }
+
     public void handleDisconnect(Peer peer) {
+        coordinatorRoute.handleDisconnect(peer);
         if (peer.equals(electedCoordinator)) {
             startSearch();
         }
@@ -136,17 +155,18 @@ public final class MapSubscription {
         if (electedCoordinator != null && !isAwaitingAnswer) {
             isAwaitingAnswer = true;
             electedCoordinator.sendMessage(subscription);
+            coordinatorRoute.sendProbesIfDue(false);
             setTimer(ANSWER_TIMEOUT_NANOS);
             return;
         }
         electedCoordinator = null;
         searchListener.run();
-        for (String address : environment.getCoordinatorAddresses(coordinatorAddresses)) {
-            Peer coordinator = environment.getCoordinatorPeer(address);
+        for (Peer coordinator : coordinatorRoute.listPeers()) {
             if (coordinator.isWritable()) {
                 coordinator.sendMessage(subscription);
             }
         }
+        coordinatorRoute.sendProbesIfDue(true);
         backoffNanos = Math.min(backoffNanos * 2, version == 0 ? MAX_STARTUP_BACKOFF_NANOS : MAX_BACKOFF_NANOS);
         setTimer(backoffNanos);
     }

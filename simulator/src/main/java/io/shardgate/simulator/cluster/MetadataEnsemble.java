@@ -130,6 +130,10 @@ public final class MetadataEnsemble {
         witnesses.clearAnswers();
     }
 
+    public long getElectionCount() {
+        return electionNumber;
+    }
+
     public long getEpochId() {
         return version.epoch.id();
     }
@@ -156,6 +160,12 @@ public final class MetadataEnsemble {
         }
         if (leader != null && !leader.isResponsive() && context.random().nextBoolean(0.3)) {
             deposeLeader(0);
+        }
+        if (leader != null
+                && leader.reachability == MetadataStore.Reachability.UNREACHABLE
+                && candidates.stream().anyMatch(client -> client.reachability == MetadataStore.Reachability.SUCCESSOR)) {
+            context.coverage().countEvent("metadata.unreachableLeader");
+            leader.resignElection();
         }
         if (leader != null || !isAvailable || candidates.isEmpty()) {
             return;
@@ -374,6 +384,7 @@ public final class MetadataEnsemble {
         private byte[] knownFormatEntry = new byte[0];
         private @Nullable Session session;
         private long lastNoticeNanos;
+        private Reachability reachability = Reachability.REACHABLE;
 
         Client(SimulatedProcess process) {
             this.process = process;
@@ -417,6 +428,11 @@ public final class MetadataEnsemble {
                 resignedClient = this;
                 deposeLeader(0);
             }
+        }
+
+        @Override
+        public void setReachability(Reachability newReachability) {
+            reachability = newReachability;
         }
 
         @Override

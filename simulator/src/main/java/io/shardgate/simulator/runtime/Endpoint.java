@@ -43,7 +43,7 @@ final class Endpoint implements Peer {
     static Endpoint openConnection(SimulatedProcess process, Peer outboundPeer, Host remoteHost) {
         Endpoint client = new Endpoint(process, remoteHost, remoteHost.network.allocateConnectionId(), outboundPeer);
         SimulatedProcess remoteProcess = remoteHost.getProcess();
-        if (!client.network.isConnected(process.host, remoteHost)) {
+        if (!client.network.isConnected(process.host, remoteHost) || client.isPortBlocked()) {
             client.scheduleClose(client.context.random().nextLong(CONNECT_TIMEOUT_NANOS));
         } else if (remoteProcess == null) {
             client.scheduleClose(2 * client.network.chooseLatencyNanos());
@@ -142,7 +142,7 @@ final class Endpoint implements Peer {
     }
 
     private void handleArrival(Runnable arrival) {
-        if (blockedArrivals.isEmpty() && !network.isCut(process.host, remoteHost)) {
+        if (blockedArrivals.isEmpty() && !network.isCut(process.host, remoteHost) && !isPortBlocked()) {
             arrival.run();
             return;
         }
@@ -150,6 +150,12 @@ final class Endpoint implements Peer {
             network.addBlockedEndpoint(this);
         }
         blockedArrivals.add(arrival);
+    }
+
+    private boolean isPortBlocked() {
+        return outboundPeer == null
+                ? network.isPortBlocked(remoteHost, process.host)
+                : network.isPortBlocked(process.host, remoteHost);
     }
 
     /** Delivers what a partition held back, as a retransmission does. What is still cut off stays blocked. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Network {
 
     private static final long CUT = -1;
+    private static final long BLOCKED_PORT = -2;
 
     private record LinkFault(BiPredicate<Host, Host> links, long delayNanos) {
         boolean affectsLink(Host sender, Host receiver) {
@@ -105,6 +106,11 @@ public final class Network {
     public Fault isolateHosts(Collection<? extends Host> hosts) {
         Set<Host> side = Set.copyOf(hosts);
         return cutLinks((sender, receiver) -> side.contains(sender) != side.contains(receiver));
+    }
+
+    /** Like a firewall, cuts the connections that a client opens, or has opened, to a server. {@code links} takes them in that order. */
+    public Fault blockPorts(BiPredicate<Host, Host> links) {
+        return addLinkFault(new LinkFault(links, BLOCKED_PORT));
     }
 
     public Fault delayLinks(BiPredicate<Host, Host> links, long delayNanos) {
@@ -197,8 +203,16 @@ public final class Network {
     }
 
     boolean isCut(Host sender, Host receiver) {
+        return hasFault(CUT, sender, receiver);
+    }
+
+    boolean isPortBlocked(Host client, Host server) {
+        return hasFault(BLOCKED_PORT, client, server);
+    }
+
+    private boolean hasFault(long kind, Host sender, Host receiver) {
         for (LinkFault fault : linkFaults) {
-            if (fault.delayNanos() == CUT && fault.affectsLink(sender, receiver)) {
+            if (fault.delayNanos() == kind && fault.affectsLink(sender, receiver)) {
                 return true;
             }
         }
@@ -208,7 +222,7 @@ public final class Network {
     long getLinkDelayNanos(Host sender, Host receiver) {
         long delayNanos = 0;
         for (LinkFault fault : linkFaults) {
-            if (fault.delayNanos() != CUT && fault.affectsLink(sender, receiver)) {
+            if (fault.delayNanos() > 0 && fault.affectsLink(sender, receiver)) {
                 delayNanos += fault.delayNanos();
             }
         }

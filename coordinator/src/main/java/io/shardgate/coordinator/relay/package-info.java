@@ -1,0 +1,2 @@
+/** The connections between coordinators, which make the elected one reachable through the others. */
+package io.shardgate.coordinator.relay;
