@@ -1,5 +1,7 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.coordinator.admin.CertificateRegistry;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.relay.MessageRelay;
 import io.shardgate.coordinator.relay.RelayedConnections;
@@ -55,6 +57,7 @@ public final class Coordinator implements StateMachine {
     private final CoordinatorMetrics metrics;
     private final ObjectStore.Factory objectStores;
     private final RouterRegistry routers;
+    private final CertificateRegistry certificates;
     private final UnansweredNodeRelay relay;
     private final CoordinatorMesh mesh;
     private final MessageRelay messageRelay;
@@ -76,6 +79,7 @@ public final class Coordinator implements StateMachine {
         this.messageRelay = new MessageRelay(mesh::listPeers);
         this.relay = new UnansweredNodeRelay(environment, mesh::listPeers);
         this.routers = new RouterRegistry(environment::getNanoTime);
+        this.certificates = new CertificateRegistry(() -> NANOSECONDS.toMillis(environment.getNanoTime()));
         this.metrics = new CoordinatorMetrics(environment.getMetrics());
     }
 
@@ -95,6 +99,8 @@ public final class Coordinator implements StateMachine {
             handleRelayMessage(sender, relayMessage);
         } else if (message instanceof RouterHeartbeat heartbeat) {
             routers.handleHeartbeat(sender, heartbeat);
+        } else if (message instanceof CertificateReport report) {
+            certificates.recordReport(report);
         } else if (message instanceof AdminRequest request
                 && request.command() instanceof RestoreCluster command
                 && elected != null
@@ -235,7 +241,7 @@ public final class Coordinator implements StateMachine {
             }
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
             elected =
-                    new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers, entries -> {
+                    new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers, certificates, mesh, entries -> {
                         ElectedCoordinator discarded = requireNonNull(elected);
                         handleDeposed();
                         context.writer.replaceCluster(entries, () -> {

@@ -23,7 +23,7 @@ final class CoordinatorGauges {
                 new Gauge(
                         "unavailable_groups",
                         "Groups that cannot commit a write",
-                        elected -> elected.countGroups(group -> !ReportedHealth.isCommitting(group))),
+                        ElectedCoordinator::countUnavailableGroups),
                 new Gauge(
                         "backup_age_seconds",
                         "Age of a running backup's last restore point",

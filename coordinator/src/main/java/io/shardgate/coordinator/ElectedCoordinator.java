@@ -1,5 +1,9 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.coordinator.admin.CertificateRegistry;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
+import io.shardgate.coordinator.state.ShardAvailability;
+import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
@@ -105,6 +109,8 @@ final class ElectedCoordinator {
             Supplier<List<ElectionCandidate>> candidates,
             MetadataStore store,
             RouterRegistry routers,
+            CertificateRegistry certificates,
+            CoordinatorMesh mesh,
             Consumer<List<StoredMetadata.Entry>> clusterReplacer) {
         this.context = context;
         publisher = new MapPublisher(context);
@@ -130,6 +136,7 @@ final class ElectedCoordinator {
         statusBuilder = new StatusBuilder(
                 context,
                 routers,
+                certificates,
                 coordinators,
                 state,
                 tracker,
@@ -154,8 +161,8 @@ final class ElectedCoordinator {
                 new MaintenanceCommands(
                         state,
                         supervisors,
-                        new CoordinatorStopCheck(context, store, coordinators),
-                        new StopCheck(context)),
+                        new CoordinatorStopCheck(context, store, coordinators, certificates, mesh),
+                        new StopCheck(context, certificates, reachability)),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new DisputeCommands(state),
                 new MoveCommands(state, tracker, scheduler),
@@ -217,7 +224,6 @@ final class ElectedCoordinator {
                     publisher.sendToRandomSubscriber(report);
                 }
             }
-            case CertificateReport report -> statusBuilder.handleCertificateReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))
@@ -281,6 +287,15 @@ final class ElectedCoordinator {
 
     long countGroups(Predicate<Group> filter) {
         return state.getGroups().values().stream().filter(filter).count();
+    }
+
+    /** Counts the groups that cannot commit, or own an activated shard that takes no writes. */
+    long countUnavailableGroups() {
+        var classifier = ShardAvailability.createClassifier(state, tracker.conflicts::isContested);
+        return countGroups(group -> !ReportedHealth.isCommitting(group)
+                || group.getShardIds().stream()
+                        .map(state::getShard)
+                        .anyMatch(shard -> shard.isActivated() && classifier.apply(shard) != ShardAvailability.WRITABLE));
     }
 
     int countRunningMoves() {

@@ -159,7 +159,8 @@ final class FakeNode extends RecordingPeer {
                 null,
                 shardBaseIndex,
                 FormatLevels.MAX_SUPPORTED,
-                0));
+                0,
+                List.of()));
     }
 
     @Override

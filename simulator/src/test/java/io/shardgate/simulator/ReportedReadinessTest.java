@@ -17,7 +17,6 @@ class ReportedReadinessTest {
     private final Scenario scenario = new Scenario(1, 1);
 
     @Test
-    @ExpectedFailure(STATUS_DESCRIPTION)
     void idleGroupThatCannotCommitIsNotReady() {
         List<Host> remaining = List.of(scenario.getPrimary(0), scenario.getSyncFollower(0));
         scenario.getAsyncFollower(0).killProcess();
@@ -29,7 +28,6 @@ class ReportedReadinessTest {
     }
 
     @Test
-    @ExpectedFailure(STATUS_DESCRIPTION)
     void shardWithoutAnIntactCopyIsNotReady() {
         DamageScenario damage = new DamageScenario(scenario);
         scenario.submitDeposit();

@@ -151,7 +151,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     Heartbeat createHeartbeat(boolean includesShardReports) {
         return reporter.createHeartbeat(
-                includesShardReports, moves, isShuttingDown, repairs.describeHealth(), isLagging);
+                includesShardReports, moves, isShuttingDown, repairs.describeHealth(), isLagging, repairs.getPeerReports().listSilenceMillis());
     }
 
     boolean isReady() {

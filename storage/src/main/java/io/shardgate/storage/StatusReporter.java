@@ -85,7 +85,8 @@ final class StatusReporter {
             @Nullable MoveManager moves,
             boolean isShuttingDown,
             @Nullable StoreHealth storeHealth,
-            boolean isLagging) {
+            boolean isLagging,
+            List<Integer> peerSilenceMillis) {
         LocalMember member = data.member();
         Role role = roles.getRole();
         long shardBaseIndex = shardBase != null
@@ -137,7 +138,8 @@ final class StatusReporter {
                 member.getContinuity().findMissingLogEnd(),
                 shardBaseIndex,
                 context.environment().getCommonFormatLevel(),
-                member.getContinuity().getRetainedContinuityId());
+                member.getContinuity().getRetainedContinuityId(),
+ peerSilenceMillis);
     }
 
     void reportReadLoad() {

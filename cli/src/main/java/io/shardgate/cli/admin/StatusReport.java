@@ -159,7 +159,7 @@ final class StatusReport {
                     Units.formatSize(shard.sizeBytes()),
                     Math.round(shard.readsPerSecond()),
                     Math.round(shard.writesPerSecond()),
-                    (shard.isServed() ? "served" : "unavailable")
+                    (shard.isServed() ? "served" : shard.isBlocked() ? "no writes" : "unavailable")
                             + (pinnedIds.contains(shard.shardId()) ? ", pinned" : ""));
         }
         return table.toString();

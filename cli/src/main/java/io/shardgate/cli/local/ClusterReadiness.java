@@ -93,7 +93,8 @@ final class ClusterReadiness {
     }
 
     private static Optional<String> findShardProblem(ClusterStatus status) {
-        if (status.isReady()) {
+        // An operator needs the running cluster to free its space or to repair its stores.
+        if (status.isReadyOrBlocked()) {
             return Optional.empty();
         }
         return status.groups().stream()

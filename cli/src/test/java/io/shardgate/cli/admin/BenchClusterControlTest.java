@@ -28,6 +28,6 @@ class BenchClusterControlTest {
     }
 
     private static ShardStatus createShard(int shardId, int groupId) {
-        return new ShardStatus(shardId, groupId, 1, 0, 0, true, 0, 0, 0, 0, "default");
+        return new ShardStatus(shardId, groupId, 1, 0, 0, true, 0, 0, 0, 0, "default", false);
     }
 }

@@ -56,6 +56,10 @@ public final class CoordinatorRegistry {
         return List.copyOf(statuses.values());
     }
 
+    List<ElectionCandidate> listCandidates() {
+        return candidates.get();
+    }
+
     List<String> listProblems() {
         List<String> problems = new ArrayList<>();
         for (ProcessStatus coordinator : listCoordinators()) {

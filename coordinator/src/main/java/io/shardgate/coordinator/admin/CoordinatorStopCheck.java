@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.relay.CoordinatorMesh;
+import io.shardgate.core.message.RelayMessage;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -18,9 +20,13 @@ public final class CoordinatorStopCheck {
     private final CoordinatorContext context;
     private final MetadataStore store;
     private final CoordinatorRegistry registry;
+    private final CertificateRegistry certificates;
+    private final CoordinatorMesh mesh;
     private final Map<Long, Long> arrivalMillisByRequestId = new HashMap<>();
 
-    public CoordinatorStopCheck(CoordinatorContext context, MetadataStore store, CoordinatorRegistry registry) {
+    public CoordinatorStopCheck(CoordinatorContext context, MetadataStore store, CoordinatorRegistry registry, CertificateRegistry certificates, CoordinatorMesh mesh) {
+this.certificates = certificates;
+this.mesh = mesh;
         this.context = context;
         this.store = store;
         this.registry = registry;
@@ -40,6 +46,15 @@ public final class CoordinatorStopCheck {
         if (listRunningIds().size() <= context.quorumSize) {
             throw new AdminCommandException(prefix + "; the running ones are " + listRunningIds());
         }
+        List<String> otherIds =
+                listRunningIds().stream().filter(id -> !id.equals(nodeId)).toList();
+        List<String> expiredIds = otherIds.stream()
+                .filter(id -> certificates.hasExpired(id, context.getWallClockMillis()))
+                .toList();
+        if (otherIds.size() - expiredIds.size() < context.quorumSize) {
+            throw new AdminCommandException(
+                    prefix + " with a valid TLS certificate; first renew those of " + expiredIds + " and restart them");
+        }
         long nowMillis = context.getMillis();
         arrivalMillisByRequestId
                 .values()
@@ -56,6 +71,26 @@ public final class CoordinatorStopCheck {
             throw new AdminCommandException(
                     prefix + " that answer and have a working disk; problems=" + store.listProblems());
         }
-        return isConfirmed;
+        // If the pings show no quorum even with nodeId, a firewall blocks only their port.
+        boolean isLinked = !store.isEmbedded() || hasLinkedQuorum(otherIds) || !hasLinkedQuorum(listRunningIds());
+        if (!isLinked && ageMillis > REPORT_TIMEOUT_MILLIS) {
+            throw new AdminCommandException(prefix + " that can connect to each other; check the links of " + otherIds);
+        }
+        return isConfirmed && isLinked;
+    }
+
+    /** Returns whether one of {@code nodeIds} has links to enough others to lead them. One of release 0.3.0 counts as linked. */
+    private boolean hasLinkedQuorum(List<String> nodeIds) {
+        List<String> pingingIds = registry.listCandidates().stream()
+                .filter(candidate -> candidate.maxFormatLevel() >= RelayMessage.FORMAT_LEVEL)
+                .map(ElectionCandidate::nodeId)
+                .toList();
+        return nodeIds.stream()
+                .anyMatch(leaderId -> nodeIds.stream()
+                                .filter(id -> id.equals(leaderId)
+                                        || !pingingIds.containsAll(List.of(id, leaderId))
+                                        || mesh.areLinked(id, leaderId))
+                                .count()
+                        >= context.quorumSize);
     }
 }

@@ -1,5 +1,8 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.state.ShardAvailability;
+import io.shardgate.coordinator.state.MemberLinks;
+import java.util.function.Function;
 import io.shardgate.core.runtime.RelayedPeer;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
@@ -59,6 +62,7 @@ public final class StatusBuilder {
     public StatusBuilder(
             CoordinatorContext context,
             RouterRegistry routers,
+            CertificateRegistry certificates,
             CoordinatorRegistry coordinators,
             ClusterState state,
             MoveTracker tracker,
@@ -71,7 +75,7 @@ public final class StatusBuilder {
             ArchiveRestore restore) {
         this.restore = restore;
         this.transactions = new TransactionRegistry(context);
-        this.certificates = new CertificateRegistry(context::getMillis);
+        this.certificates = certificates;
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -91,17 +95,12 @@ public final class StatusBuilder {
         }
     }
 
-    public void handleCertificateReport(CertificateReport report) {
-        certificates.recordReport(report);
-    }
-
     public ClusterStatus buildStatus() {
         PoolTable table = state.createPoolTable();
-        Set<Group> committingGroups = state.getGroups().values().stream()
-                .filter(ReportedHealth::isCommitting)
-                .collect(Collectors.toSet());
+        Function<Shard, ShardAvailability> classifier =
+                ShardAvailability.createClassifier(state, tracker.conflicts::isContested);
         List<ShardStatus> shards = state.getShards().stream()
-                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id), committingGroups))
+                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id), classifier.apply(shard)))
                 .toList();
         return new ClusterStatus(
                 state.getClusterId(),
@@ -137,6 +136,8 @@ public final class StatusBuilder {
             if (state.isInitialized() && !ReportedHealth.isHealthy(group)) {
                 problems.add("group " + group.id + ": " + ReportedHealth.describeProblem(group));
             }
+            MemberLinks.listProblems(group.listNodes(Node::isActive))
+                    .forEach(problem -> problems.add("group " + group.id + ": " + problem));
         }
         problems.addAll(tracker.conflicts.listProblems());
         UnownedShards.findProblem(state).ifPresent(problems::add);
@@ -239,24 +240,20 @@ public final class StatusBuilder {
         return route.asyncFollower().nodeId().equals(nodeId) ? Role.ASYNC_FOLLOWER : Role.NONE;
     }
 
-    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool, Set<Group> committingGroups) {
-        Group owner = state.getGroups().get(shard.getRoute().groupId());
+    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool, ShardAvailability availability) {
         return new ShardStatus(
                 shard.id,
                 shard.getRoute().groupId(),
                 shard.getRoute().generation(),
                 pool.getSlots(shard.id).firstSlot(),
                 pool.getSlots(shard.id).lastSlot(),
-                shard.isActivated()
-                        && owner != null
-                        && !tracker.conflicts.isContested(shard.id)
-                        && committingGroups.contains(owner)
-                        && !DisputeCommands.isDisputed(owner, shard.id),
+                availability == ShardAvailability.WRITABLE,
                 shard.getSequence(),
                 shard.getSizeBytes(),
                 shard.load.getReadsPerSecond(),
                 shard.load.getWritesPerSecond(),
-                pool.name());
+                pool.name(),
+                availability == ShardAvailability.OUT_OF_SPACE || availability == ShardAvailability.DAMAGED);
     }
 
     private List<MoveStatus> describeMoves() {

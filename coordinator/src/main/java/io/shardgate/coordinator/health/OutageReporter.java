@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.health;
 
+import io.shardgate.coordinator.state.ShardAvailability;
+import java.util.function.Function;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -50,20 +52,12 @@ public final class OutageReporter {
         }
         nextReportMillis = nowMillis + OutageNotice.INTERVAL_MILLIS;
         List<Integer> shardIds = new ArrayList<>();
-        Set<Integer> intactGroupIds = state.getGroups().values().stream()
-                .filter(OutageReporter::isIntact)
-                .map(group -> group.id)
-                .collect(Collectors.toSet());
+        Function<Shard, ShardAvailability> classifier = ShardAvailability.createClassifier(state, isShardContested);
         for (Shard shard : state.getShards()) {
-            boolean isOwnerIntact = intactGroupIds.contains(shard.getRoute().groupId());
-            Group impairedOwner = isOwnerIntact
-                    ? null
-                    : state.getGroups().get(shard.getRoute().groupId());
-            if (state.restore.isRunning()
-                    || isShardContested.test(shard.id)
-                    || (impairedOwner != null && isDisputed(shard, impairedOwner))) {
+            ShardAvailability availability = classifier.apply(shard);
+            if (state.restore.isRunning() || availability == ShardAvailability.DISPUTED) {
                 shardIds.add(shard.id);
-            } else if (isOwnerIntact ? shard.isActivated() : impairedOwner != null && isServed(shard, impairedOwner)) {
+            } else if (availability == ShardAvailability.WRITABLE || availability == ShardAvailability.OUT_OF_SPACE) {
                 outageStartMillisByShardId.remove(shard.id);
             } else if (nowMillis - outageStartMillisByShardId.computeIfAbsent(shard.id, _ -> nowMillis)
                     >= OutageNotice.MIN_OUTAGE_MILLIS) {
@@ -75,29 +69,5 @@ public final class OutageReporter {
             routers.stream().filter(Peer::isWritable).forEach(router -> router.sendMessage(notice));
         }
         hasReportedOutage = !shardIds.isEmpty();
-    }
-
-    /** Returns whether {@code group} serves all of its activated shards, which then need no check of their own. */
-    private static boolean isIntact(Group group) {
-        return ReportedHealth.isCommitting(group)
-                && group.listNodes(node ->
-                                        node.isRunning() && node.getHeartbeat().storeHealth() == null)
-                                .size()
-                        == 3;
-    }
-
-    private static boolean isDisputed(Shard shard, Group owner) {
-        Node primary = owner.findServingPrimary();
-        return primary != null && primary.getStoreHealth().mismatchedShardIds().contains(shard.id);
-    }
-
-    /** A primary holds the writes of a shard that has fewer than two intact stores. */
-    private static boolean isServed(Shard shard, Group owner) {
-        return shard.isActivated()
-                && ReportedHealth.isCommitting(owner)
-                && owner.listNodes(node -> node.isRunning()
-                                        && !node.getStoreHealth().isDamaged(shard.id))
-                                .size()
-                        >= 2;
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.health;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.GroupSupervisor;
@@ -108,6 +109,15 @@ public final class ReachabilityMonitor {
                 finishSurvey(reply.surveyId());
             }
         }
+    }
+
+    /** Tells {@code callback} whether, of the routers that reach the primary, nearly all also reach one of {@code successorIds}. */
+    public void surveySuccessors(Group group, List<String> successorIds, Consumer<Boolean> callback) {
+        String primaryId = group.getPrimaryId();
+        startSurvey(
+                group,
+                Map.of(),
+                survey -> callback.accept(successorIds.stream().anyMatch(nodeId -> !survey.isBetter(primaryId, nodeId))));
     }
 
     private GroupHistory getHistory(Group group) {

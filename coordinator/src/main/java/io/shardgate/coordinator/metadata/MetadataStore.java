@@ -72,6 +72,11 @@ public interface MetadataStore {
         return true;
     }
 
+    /** Returns whether the coordinators form the store's quorum themselves, so that it needs the links between them. */
+    default boolean isEmbedded() {
+        return true;
+    }
+
     /** Returns how long a dead coordinator can remain a candidate, or 0 if {@link #hasQuorumWithout} detects it. */
     default long getCandidateExpiryMillis() {
         return 0;

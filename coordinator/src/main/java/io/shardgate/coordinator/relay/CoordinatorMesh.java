@@ -7,7 +7,7 @@ import io.shardgate.coordinator.metadata.MetadataStore.Reachability;
 import io.shardgate.core.message.RelayMessage.CoordinatorPing;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
-import java.util.HashMap;
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -23,10 +23,12 @@ public final class CoordinatorMesh {
     /** Lower, so that a fault which separates all coordinators at once makes none of them a successor. */
     private static final int MAX_SILENT_TICK_COUNT_OF_SUCCESSOR = 2;
 
+    private record ReceivedPing(long tick, List<String> heardNodeIds) {}
+
     private final Environment environment;
     private final MetadataStore store;
     private final BooleanSupplier isElected;
-    private final Map<String, Long> pingTicksByNodeId = new HashMap<>();
+    private final Map<String, ReceivedPing> pingsByNodeId = new TreeMap<>();
     private long tickCount;
     private long reachableLeaderTick;
 
@@ -45,11 +47,11 @@ public final class CoordinatorMesh {
 
     public void runTicks() {
         tickCount++;
-        pingTicksByNodeId.values().removeIf(tick -> tickCount - tick > MAX_SILENT_TICK_COUNT);
+        pingsByNodeId.values().removeIf(received -> tickCount - received.tick() > MAX_SILENT_TICK_COUNT);
         Reachability reachability = findReachability();
         store.setReachability(reachability);
         CoordinatorPing ping = new CoordinatorPing(
-                environment.getNodeId(), isElected.getAsBoolean() && reachability != Reachability.UNREACHABLE);
+                environment.getNodeId(), isElected.getAsBoolean() && reachability != Reachability.UNREACHABLE, List.copyOf(pingsByNodeId.keySet()));
         listPeers().stream().filter(Peer::isWritable).forEach(peer -> peer.sendMessage(ping));
         environment.scheduleTask(TICK_INTERVAL_NANOS, this::runTicks);
     }
@@ -57,9 +59,21 @@ public final class CoordinatorMesh {
     public void recordPing(CoordinatorPing ping) {
         // The own address may be listed under an alias.
         if (!ping.nodeId().equals(environment.getNodeId())) {
-            pingTicksByNodeId.put(ping.nodeId(), tickCount);
+            pingsByNodeId.put(ping.nodeId(), new ReceivedPing(tickCount, ping.heardNodeIds()));
             reachableLeaderTick = ping.isReachableLeader() ? tickCount : reachableLeaderTick;
         }
+    }
+
+    /** Returns whether one of the two coordinators is known to hear the other. */
+    public boolean areLinked(String firstId, String secondId) {
+        return hasHeard(firstId, secondId) || hasHeard(secondId, firstId);
+    }
+
+    private boolean hasHeard(String receiverId, String senderId) {
+        ReceivedPing received = pingsByNodeId.get(receiverId);
+        return receiverId.equals(environment.getNodeId())
+                ? pingsByNodeId.containsKey(senderId)
+                : received != null && received.heardNodeIds().contains(senderId);
     }
 
     private Reachability findReachability() {
@@ -73,8 +87,8 @@ public final class CoordinatorMesh {
     }
 
     private boolean hasMajority(int maxSilentTickCount) {
-        long senderCount = pingTicksByNodeId.values().stream()
-                .filter(tick -> tickCount - tick <= maxSilentTickCount)
+        long senderCount = pingsByNodeId.values().stream()
+                .filter(received -> tickCount - received.tick() <= maxSilentTickCount)
                 .count();
         return 1 + senderCount > store.getCoordinatorCount() / 2;
     }

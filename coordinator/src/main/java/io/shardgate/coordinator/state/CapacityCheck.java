@@ -45,6 +45,16 @@ public final class CapacityCheck {
         return capacity == null ? SpaceLevel.NORMAL : capacity.spaceLevel();
     }
 
+    /** Returns the level of the two verified members with the most space, which a commit needs. */
+    static SpaceLevel getGroupSpaceLevel(Group group) {
+        return group.listNodes(Node::isVerified).stream()
+                .map(CapacityCheck::getSpaceLevel)
+                .sorted()
+                .skip(1)
+                .findFirst()
+                .orElse(SpaceLevel.NORMAL);
+    }
+
     /** Returns whether the followers of {@code primary} could commit writes for which it lacks the space. */
     public static boolean haveFollowersMoreSpace(Group group, Node primary) {
         NodeCapacity capacity = primary.getHeartbeat().capacity();
@@ -186,13 +196,10 @@ public final class CapacityCheck {
             if (!drainBlocker.isEmpty()) {
                 problems.add("the drain of group " + group.id + " waits: " + drainBlocker);
             }
-            List<SpaceLevel> levels = group.listNodes(Node::isVerified).stream()
-                    .map(CapacityCheck::getSpaceLevel)
-                    .sorted()
-                    .toList();
-            if (levels.size() >= 2 && levels.get(1) != SpaceLevel.NORMAL) {
+            SpaceLevel level = getGroupSpaceLevel(group);
+            if (level != SpaceLevel.NORMAL) {
                 problems.add("group " + group.id + " is out of disk space, and refuses "
-                        + (levels.get(1) == SpaceLevel.LOW ? "all writes but deletions" : "all writes"));
+                        + (level == SpaceLevel.LOW ? "all writes but deletions" : "all writes"));
             }
         }
         return problems;

@@ -395,7 +395,7 @@ public final class Group {
         return isCurrentMember(node) && !node.isDamaged();
     }
 
-    private boolean isCurrentMember(Node node) {
+    boolean isCurrentMember(Node node) {
         return !isRebuilding()
                 && node.isVerified()
                 && node.getHeartbeat().term() == getAllocatedTerm()

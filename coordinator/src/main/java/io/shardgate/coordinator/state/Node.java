@@ -26,6 +26,9 @@ public final class Node {
     long committedAtMillis = CoordinatorContext.NEVER;
     public final long registeredAtMillis;
 
+    /** The last heartbeat before which the process was not active. */
+    long activeSinceMillis;
+
     @Nullable
     Peer peer;
 
@@ -143,6 +146,10 @@ public final class Node {
     /** Returns whether the process can answer a fence. */
     public boolean isActive() {
         return isRunning() && refusalReason.isEmpty() && heartbeat.hasJoined();
+    }
+
+    boolean hasBeenActiveFor(long periodMillis) {
+        return isActive() && lastHeartbeatMillis - activeSinceMillis >= periodMillis;
     }
 
     /** Returns whether the process is verified, and has stored a member list that names its disk. */

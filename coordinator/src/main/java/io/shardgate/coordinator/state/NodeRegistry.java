@@ -54,6 +54,9 @@ public final class NodeRegistry {
                 || (node.getHeartbeat().hasJoined() && !heartbeat.hasJoined())) {
             return null;
         }
+        if (!node.isActive()) {
+            node.activeSinceMillis = context.getMillis();
+        }
         if (!sender.equals(node.getPeer())) {
             nodesByPeer.remove(node.getPeer());
             nodesByPeer.put(sender, node);

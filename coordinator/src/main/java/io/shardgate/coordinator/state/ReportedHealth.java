@@ -14,8 +14,16 @@ public final class ReportedHealth {
     public static boolean isCommitting(Group group) {
         Node primary = group.findServingPrimary();
         return primary != null
-                && (group.isLive() || primary.hasCommittedWithin(MAX_COMMIT_STALL_MILLIS))
+                && (hasConnectedFollower(group, primary) || primary.hasCommittedWithin(MAX_COMMIT_STALL_MILLIS))
                 && primary.getHeartbeat().commitStallMillis() < MAX_COMMIT_STALL_MILLIS;
+    }
+
+    /** An idle group has no commit that could stall, but its primary keeps sending to the followers. */
+    private static boolean hasConnectedFollower(Group group, Node primary) {
+        return !group.listNodes(node -> !node.equals(primary)
+                        && group.isCurrentMember(node)
+                        && node.getHeartbeat().primarySilenceMillis() < MAX_COMMIT_STALL_MILLIS)
+                .isEmpty();
     }
 
     public static boolean isHealthy(Group group) {

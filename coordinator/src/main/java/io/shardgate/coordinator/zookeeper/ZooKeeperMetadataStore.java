@@ -136,6 +136,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         return supervisor == null || supervisor.hasQuorumWithout(address, MILLISECONDS.toNanos(maxReportAgeMillis));
     }
 
+    @Override
+    public boolean isEmbedded() {
+        return settings.externalConnectString() == null;
+    }
+
     /** ZooKeeper rounds an expiry up to its next tick, which by default is at most half of a session's timeout. */
     @Override
     public long getCandidateExpiryMillis() {

@@ -113,7 +113,8 @@ public record ClusterStatus(
      * A shard and its smoothed load.
      *
      * @param groupId -1, and {@code generation} 0, while no owner is known
-     * @param isServed the owner has reported the shard active, and is serving
+     * @param isServed the shard takes writes
+     * @param isBlocked it takes none only because its committing group lacks disk space or intact stores
      */
     public record ShardStatus(
             @Tag(1) int shardId,
@@ -126,7 +127,8 @@ public record ClusterStatus(
             @Tag(8) long sizeBytes,
             @Tag(9) double readsPerSecond,
             @Tag(10) double writesPerSecond,
-            @Tag(130) String pool) {}
+            @Tag(130) String pool,
+            @Tag(806) boolean isBlocked) {}
 
     /**
      * A pool. The default pool is the first one of every initialized cluster.
@@ -148,6 +150,11 @@ public record ClusterStatus(
             table = table.withPool(pool.name(), pool.shardCount());
         }
         return table.withShards(shards.stream().map(ShardStatus::shardId).toList());
+    }
+
+    /** Returns whether the cluster is initialized, and each shard is served or {@linkplain ShardStatus#isBlocked blocked}. */
+    public boolean isReadyOrBlocked() {
+        return isReady || (!shards.isEmpty() && shards.stream().allMatch(shard -> shard.isServed() || shard.isBlocked()));
     }
 
     /** Requires a shard that exists and is not split. */

@@ -58,6 +58,7 @@ public sealed interface ControlMessage extends Message {
      * @param commonFormatLevel the newest level that the process and all its connected clients support; 0 from an earlier release
      * @param retainedContinuityId the ID in the record that the process has locked and cannot continue, until its first log write replaces
      *     that record; otherwise 0
+     * @param peerSilenceMillis for each position of {@code membership}, the age of that member's last store report; empty from release 0.3.0
      */
     @Tag(70)
     record Heartbeat(
@@ -103,7 +104,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(67) @Nullable LogPosition missingLogEnd,
             @Tag(140) long shardBaseIndex,
             @Tag(141) int commonFormatLevel,
-            @Tag(700) long retainedContinuityId)
+            @Tag(700) long retainedContinuityId,
+            @Tag(805) List<Integer> peerSilenceMillis)
             implements ControlMessage {}
 
     /**

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import java.util.List;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Tag;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RelayMessage extends Message {
     /** The connection ID between a process and its relay. The relay gives that connection another ID towards the elected coordinator. */
     long OWN_CONNECTION_ID = 0;
+
+    /** The lowest {@code maxFormatLevel} of a process that knows these messages. */
+    int FORMAT_LEVEL = 5;
 
     /** From a process to every coordinator. The elected one answers it, and the others forward it to that one. */
     @Tag(800)
@@ -32,9 +36,10 @@ public sealed interface RelayMessage extends Message {
      * From each coordinator to each other one, once a second. It has no answer.
      *
      * @param isReachableLeader the sender is elected, and a majority of the coordinators can connect to it
+     * @param heardNodeIds the coordinators whose pings the sender has just received
      */
     @Tag(804)
-    record CoordinatorPing(@Tag(1) String nodeId, @Tag(2) boolean isReachableLeader) implements RelayMessage {}
+    record CoordinatorPing(@Tag(1) String nodeId, @Tag(2) boolean isReachableLeader, @Tag(3) List<String> heardNodeIds) implements RelayMessage {}
 
     static byte[] encodePayload(Message message) {
         return ByteBufUtil.getBytes(MessageCodec.writeMessage(Unpooled.buffer(), message));

@@ -208,7 +208,8 @@ final class SyntheticNode implements StateMachine {
                 null,
                 0,
                 FormatLevels.MAX_SUPPORTED,
-                0);
+                0,
+                List.of());
         if (elected != null) {
             elected.sendMessage(heartbeat);
         } else {

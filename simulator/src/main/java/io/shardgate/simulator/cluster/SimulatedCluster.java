@@ -190,7 +190,7 @@ public final class SimulatedCluster {
                         .map((MoveStatus move) -> "move has not ended: " + move)
                         .findFirst())
                 .or(() ->
-                        status.isReady() ? Optional.empty() : Optional.of("cluster is not ready: " + status.shards()));
+                        status.isReadyOrBlocked() ? Optional.empty() : Optional.of("cluster is not ready: " + status.shards()));
     }
 
     /** Returns the running member that serves as primary in the highest term, if any. */

@@ -83,6 +83,23 @@ public final class PeerReports {
         return listReports(SILENCE_NANOS);
     }
 
+    /** Returns the age of each member's last report, in the order of the member list. It is 0 for this member, and the maximum without a report. */
+    public List<Integer> listSilenceMillis() {
+        Membership membership = data.member().getMembership();
+        return membership == null
+                ? List.of()
+                : membership.members().stream()
+                        .map(member -> member.nodeId().equals(data.member().getNodeId()) ? 0 : getSilenceMillis(member))
+                        .toList();
+    }
+
+    private int getSilenceMillis(Member peer) {
+        ReceivedReport received = reportsByNodeId.get(peer.nodeId());
+        return received == null
+                ? Integer.MAX_VALUE
+                : Math.clamp((context.getNanoTime() - received.receivedNanos()) / NodeContext.MILLISECOND, 0, Integer.MAX_VALUE);
+    }
+
     /** {@code latencyNanos} is positive exactly while this member is a serving primary. */
     public void setCommitLatencyNanos(long latencyNanos) {
         commitLatencyNanos = latencyNanos;
