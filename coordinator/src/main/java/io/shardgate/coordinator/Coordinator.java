@@ -1,26 +1,19 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.coordinator.admin.CertificateRegistry;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import io.shardgate.coordinator.relay.CoordinatorMesh;
-import io.shardgate.coordinator.relay.MessageRelay;
-import io.shardgate.coordinator.relay.RelayedConnections;
-import io.shardgate.core.message.RelayMessage;
-import io.shardgate.core.message.RelayMessage.CoordinatorPing;
-import io.shardgate.core.message.RelayMessage.RelayReply;
-import io.shardgate.core.message.RelayMessage.RelayRequest;
-import io.shardgate.core.message.RelayMessage.RouteProbe;
-import io.shardgate.core.message.RelayMessage.RouteProbeReply;
-import io.shardgate.core.message.MapMessage.CertificateReport;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.coordinator.admin.CertificateRegistry;
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.health.UnansweredNodeRelay;
 import io.shardgate.coordinator.metadata.MetadataImport;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
+import io.shardgate.coordinator.relay.MessageRelay;
+import io.shardgate.coordinator.relay.RelayedConnections;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.runtime.CoordinatorMetrics;
 import io.shardgate.coordinator.runtime.CoordinatorSettings;
@@ -34,8 +27,15 @@ import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RelayMessage;
+import io.shardgate.core.message.RelayMessage.CoordinatorPing;
+import io.shardgate.core.message.RelayMessage.RelayReply;
+import io.shardgate.core.message.RelayMessage.RelayRequest;
+import io.shardgate.core.message.RelayMessage.RouteProbe;
+import io.shardgate.core.message.RelayMessage.RouteProbeReply;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
@@ -240,8 +240,8 @@ public final class Coordinator implements StateMachine {
                 return;
             }
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
-            elected =
-                    new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers, certificates, mesh, entries -> {
+            elected = new ElectedCoordinator(
+                    context, stored, formatLevel, () -> candidates, store, routers, certificates, mesh, entries -> {
                         ElectedCoordinator discarded = requireNonNull(elected);
                         handleDeposed();
                         context.writer.replaceCluster(entries, () -> {

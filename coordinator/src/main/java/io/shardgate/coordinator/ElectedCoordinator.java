@@ -1,11 +1,8 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.coordinator.admin.CertificateRegistry;
-import io.shardgate.coordinator.relay.CoordinatorMesh;
-import io.shardgate.coordinator.state.ShardAvailability;
-import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
+import io.shardgate.coordinator.admin.CertificateRegistry;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
 import io.shardgate.coordinator.admin.CoordinatorStopCheck;
 import io.shardgate.coordinator.admin.DisputeCommands;
@@ -38,12 +35,15 @@ import io.shardgate.coordinator.placement.PlacementManager;
 import io.shardgate.coordinator.pool.PoolCommands;
 import io.shardgate.coordinator.pool.PoolReplicator;
 import io.shardgate.coordinator.recovery.GroupRecoveries;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.MapPublisher;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.NodeRegistry;
+import io.shardgate.coordinator.state.ReportedHealth;
+import io.shardgate.coordinator.state.ShardAvailability;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.BackupMessage;
@@ -57,7 +57,6 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
-import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
@@ -166,7 +165,7 @@ final class ElectedCoordinator {
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new DisputeCommands(state),
                 new MoveCommands(state, tracker, scheduler),
-                new BalancerCommands(state, tracker, balancer),
+                new BalancerCommands(state, tracker, balancer, supervisors),
                 statusBuilder,
                 formatLevels,
                 linkFaults,
@@ -295,7 +294,8 @@ final class ElectedCoordinator {
         return countGroups(group -> !ReportedHealth.isCommitting(group)
                 || group.getShardIds().stream()
                         .map(state::getShard)
-                        .anyMatch(shard -> shard.isActivated() && classifier.apply(shard) != ShardAvailability.WRITABLE));
+                        .anyMatch(
+                                shard -> shard.isActivated() && classifier.apply(shard) != ShardAvailability.WRITABLE));
     }
 
     int countRunningMoves() {

@@ -1,6 +1,5 @@
 package io.shardgate.router;
 
-import io.shardgate.core.message.RelayMessage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -14,6 +13,7 @@ import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RelayMessage;
 import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.TimingMessage.Ping;
@@ -305,6 +305,9 @@ public final class Router implements StateMachine {
             }
             case DataRefusal refusal -> {
                 node.recordUtilization(refusal.hints());
+                if (refusal.shardRoute() instanceof ShardRoute route) {
+                    routes.inferSplits(route);
+                }
                 learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
                 responses.handleRefusal(node, refusal, nowNanos);
                 followHints(node, refusal.hints(), nowNanos);

@@ -1,8 +1,5 @@
 package io.shardgate.simulator;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
@@ -12,9 +9,11 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedProcess;
-import io.shardgate.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code node check-stop} must not approve a stop after which the remaining processes lack a connection that they need. */
 class StopCheckConnectivityTest {
@@ -54,7 +53,8 @@ class StopCheckConnectivityTest {
         cutLink(follower, scenario.getAsyncFollower(0));
 
         assertThat(checkStop(primary)).asString().contains("cannot connect to");
-        assertThat(scenario.cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("cannot connect to"));
+        assertThat(scenario.cluster.fetchStatus().problems())
+                .anyMatch(problem -> problem.contains("cannot connect to"));
         assertThat(checkStop(follower)).isInstanceOf(AdminResult.Done.class);
     }
 

@@ -1,11 +1,11 @@
 package io.shardgate.storage;
 
-import io.shardgate.core.runtime.CoordinatorRoute;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.function.Function;

@@ -1,6 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -41,6 +40,7 @@ import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
@@ -151,7 +151,12 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     Heartbeat createHeartbeat(boolean includesShardReports) {
         return reporter.createHeartbeat(
-                includesShardReports, moves, isShuttingDown, repairs.describeHealth(), isLagging, repairs.getPeerReports().listSilenceMillis());
+                includesShardReports,
+                moves,
+                isShuttingDown,
+                repairs.describeHealth(),
+                isLagging,
+                repairs.getPeerReports().listSilenceMillis());
     }
 
     boolean isReady() {

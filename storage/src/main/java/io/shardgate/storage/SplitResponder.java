@@ -34,6 +34,8 @@ record SplitResponder(NodeContext context, MemberData data, RoleManager roles) {
         if (isReady
                 && request.isSwitchDue()
                 && primary != null
+                && (request.switchTerm() == 0
+                        || request.switchTerm() == data.member().getTerm())
                 && !shard.isSplitAppended()
                 && !hasUncommittedControlEntry()) {
             RestartSkips.appendSkipIfDue(primary, shard);

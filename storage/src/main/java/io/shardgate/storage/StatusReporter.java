@@ -139,7 +139,7 @@ final class StatusReporter {
                 shardBaseIndex,
                 context.environment().getCommonFormatLevel(),
                 member.getContinuity().getRetainedContinuityId(),
- peerSilenceMillis);
+                peerSilenceMillis);
     }
 
     void reportReadLoad() {

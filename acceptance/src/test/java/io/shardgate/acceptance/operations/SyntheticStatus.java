@@ -120,7 +120,8 @@ final class SyntheticStatus {
                 8L << 30,
                 0.85 * load,
                 0.15 * load,
-                "default", false);
+                "default",
+                false);
     }
 
     private MoveStatus createMove(int moveId) {

@@ -1,7 +1,9 @@
 package io.shardgate.coordinator.admin;
 
 import io.shardgate.coordinator.balance.Balancer;
+import io.shardgate.coordinator.membership.GroupSupervisors;
 import io.shardgate.coordinator.metadata.RequestLog.Pinning;
+import io.shardgate.coordinator.metadata.SplitSwitches.SplitSwitchRecord;
 import io.shardgate.coordinator.move.MoveTracker;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.state.ClusterState;
@@ -24,8 +26,10 @@ public final class BalancerCommands {
     private final ClusterState state;
     private final MoveTracker tracker;
     private final Balancer balancer;
+    private final GroupSupervisors supervisors;
 
-    public BalancerCommands(ClusterState state, MoveTracker tracker, Balancer balancer) {
+    public BalancerCommands(ClusterState state, MoveTracker tracker, Balancer balancer, GroupSupervisors supervisors) {
+        this.supervisors = supervisors;
         this.state = state;
         this.tracker = tracker;
         this.balancer = balancer;
@@ -75,7 +79,7 @@ public final class BalancerCommands {
             }
             state.requestLog.startOperation(requestId, new Pinning(shard.id));
         }
-        if (!tracker.splits.tryCancelAutomaticSplit(shard)) {
+        if (!tracker.splits.tryCancelAutomaticSplit(shard) || !fenceSwitch(shard)) {
             return new Pending("the primary may have logged the balancer's split of shardId=" + shard.id);
         }
         state.shardPins.pinShard(shard.id);
@@ -93,6 +97,17 @@ public final class BalancerCommands {
                         ? ""
                         : "; move " + shard.getMoves().getLast().getPlan().moveId()
                                 + " continues, and the pin follows it"));
+    }
+
+    /** Ends the term in which an ended attempt or a former coordinator has requested the switch. Returns true once no request can take effect. */
+    private boolean fenceSwitch(Shard shard) {
+        SplitSwitchRecord requested = state.splitSwitches.findSwitch(shard.getRoute());
+        Group group = state.getGroups().get(shard.getRoute().groupId());
+        if (requested == null || group == null) {
+            return true;
+        }
+        supervisors.getSupervisor(group).endTerm(requested.term(), "a pin cancels the split of shardId=" + shard.id);
+        return false;
     }
 
     AdminResult unpinShard(UnpinShard command) throws AdminCommandException {

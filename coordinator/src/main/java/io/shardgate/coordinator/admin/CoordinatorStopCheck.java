@@ -1,11 +1,11 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.coordinator.relay.CoordinatorMesh;
-import io.shardgate.core.message.RelayMessage;
 import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.admin.ProcessStatus;
+import io.shardgate.core.message.RelayMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +24,14 @@ public final class CoordinatorStopCheck {
     private final CoordinatorMesh mesh;
     private final Map<Long, Long> arrivalMillisByRequestId = new HashMap<>();
 
-    public CoordinatorStopCheck(CoordinatorContext context, MetadataStore store, CoordinatorRegistry registry, CertificateRegistry certificates, CoordinatorMesh mesh) {
-this.certificates = certificates;
-this.mesh = mesh;
+    public CoordinatorStopCheck(
+            CoordinatorContext context,
+            MetadataStore store,
+            CoordinatorRegistry registry,
+            CertificateRegistry certificates,
+            CoordinatorMesh mesh) {
+        this.certificates = certificates;
+        this.mesh = mesh;
         this.context = context;
         this.store = store;
         this.registry = registry;

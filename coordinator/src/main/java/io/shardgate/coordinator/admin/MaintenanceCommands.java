@@ -94,7 +94,8 @@ public final class MaintenanceCommands {
         Group group = state.findGroupOf(nodeId);
         if (group != null) {
             if (!stopCheck.confirmStop(requestId, group, nodeId)) {
-                return new Pending("the other members of groupId=" + group.id + " have not synced a new log entry and heard each other yet");
+                return new Pending("the other members of groupId=" + group.id
+                        + " have not synced a new log entry and heard each other yet");
             }
         } else if (coordinatorStopCheck.listRunningIds().contains(nodeId)) {
             if (!coordinatorStopCheck.confirmStop(requestId, nodeId)) {

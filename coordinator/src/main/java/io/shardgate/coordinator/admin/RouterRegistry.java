@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.core.runtime.RelayedPeer;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shardgate.core.admin.ProcessStatus;
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.RelayedPeer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.coordinator.state.ShardAvailability;
-import io.shardgate.coordinator.state.MemberLinks;
-import java.util.function.Function;
-import io.shardgate.core.runtime.RelayedPeer;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
@@ -15,10 +11,12 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.MapPublisher;
+import io.shardgate.coordinator.state.MemberLinks;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.coordinator.state.ShardAvailability;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.ClusterStatus.NodeStatus;
@@ -27,16 +25,15 @@ import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.DataMessage.TransactionReport;
-import io.shardgate.core.message.MapMessage.CertificateReport;
+import io.shardgate.core.runtime.RelayedPeer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 
 /** Builds {@link ClusterStatus} snapshots. */
 public final class StatusBuilder {

@@ -1,19 +1,19 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.coordinator.health.ReachabilityMonitor;
-import io.shardgate.coordinator.state.MemberLinks;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.coordinator.health.ReachabilityMonitor;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.MemberLinks;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.ControlMessage.CommitProbe;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a group keeps committing in time without one member. An idle group shows no lag, however slow a
@@ -86,12 +86,15 @@ public final class StopCheck {
             probe.doRoutersReachSuccessor = true;
         } else {
             reachability.surveySuccessors(
-                    group, others.stream().map(Node::getId).toList(), isReached -> probe.doRoutersReachSuccessor = isReached);
+                    group,
+                    others.stream().map(Node::getId).toList(),
+                    isReached -> probe.doRoutersReachSuccessor = isReached);
         }
         return probe;
     }
 
-    private void checkMembers(String prefix, Group group, String nodeId, List<Node> others) throws AdminCommandException {
+    private void checkMembers(String prefix, Group group, String nodeId, List<Node> others)
+            throws AdminCommandException {
         if (others.stream()
                 .anyMatch(node -> node.isRunning() && node.getHeartbeat().isShuttingDown())) {
             throw new AdminCommandException(prefix + " without two verified members: another member is shutting down");
@@ -104,8 +107,9 @@ public final class StopCheck {
         }
         for (Node node : others) {
             if (certificates.hasExpired(node.getId(), context.getWallClockMillis())) {
-                throw new AdminCommandException(prefix + " with a member whose TLS certificate has expired; first renew that of "
-                        + node.getId() + " and restart it");
+                throw new AdminCommandException(
+                        prefix + " with a member whose TLS certificate has expired; first renew that of " + node.getId()
+                                + " and restart it");
             } else if (node.isLagging() || node.lag.isLagHigh()) {
                 throw new AdminCommandException(
                         prefix + " with a member that delays every write: " + node.lag.describeLag(node.getId()));

@@ -1,13 +1,9 @@
 package io.shardgate.coordinator.health;
 
-import io.shardgate.coordinator.state.ShardAvailability;
-import java.util.function.Function;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
-import io.shardgate.coordinator.state.Group;
-import io.shardgate.coordinator.state.Node;
-import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.coordinator.state.ShardAvailability;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.Peer;
 import java.util.ArrayList;
@@ -16,8 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 
 /** Tells the routers which shards need an operator or have not served for a long time, so that ordered commands stop waiting for them. */
 public final class OutageReporter {

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.health;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.GroupSupervisor;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -117,7 +117,8 @@ public final class ReachabilityMonitor {
         startSurvey(
                 group,
                 Map.of(),
-                survey -> callback.accept(successorIds.stream().anyMatch(nodeId -> !survey.isBetter(primaryId, nodeId))));
+                survey ->
+                        callback.accept(successorIds.stream().anyMatch(nodeId -> !survey.isBetter(primaryId, nodeId))));
     }
 
     private GroupHistory getHistory(Group group) {

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.health;
 
-import io.shardgate.core.runtime.Peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -8,6 +7,7 @@ import io.shardgate.core.message.ControlMessage.RelayContacts;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,10 +67,8 @@ public final class UnansweredNodeRelay {
         RelayContacts contacts =
                 new RelayContacts(List.copyOf(contactNanosByNodeId.keySet()), List.copyOf(joiningNodeIds));
         for (Peer coordinator : otherCoordinators.get()) {
-            coordinator
-                    .sendMessage(new StallReport(environment.getNodeId(), false, false, contacts));
-            nodeIds.forEach(nodeId ->
-                    coordinator.sendMessage(new StallReport(nodeId, false, true)));
+            coordinator.sendMessage(new StallReport(environment.getNodeId(), false, false, contacts));
+            nodeIds.forEach(nodeId -> coordinator.sendMessage(new StallReport(nodeId, false, true)));
         }
         nodeIds.clear();
         joiningNodeIds.clear();

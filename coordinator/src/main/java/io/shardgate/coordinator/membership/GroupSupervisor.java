@@ -230,6 +230,13 @@ public final class GroupSupervisor {
         }
     }
 
+    /** Supersedes {@code term} without a change of the primary, unless it has ended or no successor could be appointed now. */
+    public void endTerm(long term, String reason) {
+        if (term == group.getAllocatedTerm() && canAllocateTerm()) {
+            allocateTerm(reason, createPlannedPreference());
+        }
+    }
+
     public void startSwitchover(long requestId, String nodeId) {
         startSwitchover(requestId, nodeId, "an operator requested it");
     }

@@ -107,6 +107,7 @@ public final class MetadataImport {
                                 .toList(),
                         stored.moves(),
                         stored.shardPins(),
+                        stored.splitSwitches(),
                         stored.primaryPins(),
                         stored.appointments(),
                         stored.lostRanges(),

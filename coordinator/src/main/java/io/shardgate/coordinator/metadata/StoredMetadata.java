@@ -25,6 +25,7 @@ public record StoredMetadata(
         List<ShardRoute> shardRoutes,
         List<MoveRecord> moves,
         List<ShardPins.ShardPinRecord> shardPins,
+        List<SplitSwitches.SplitSwitchRecord> splitSwitches,
         List<RequestLog.RequestRecord> requests,
         List<CoordinatorNamesRecord.CoordinatorName> coordinatorNames,
         List<AppointmentsRecord> appointments,
@@ -51,6 +52,7 @@ public record StoredMetadata(
                     MoveRecord,
                     PrimaryPinRecord,
                     ShardPins.ShardPinRecord,
+                    SplitSwitches.SplitSwitchRecord,
                     RequestLog.RequestRecord,
                     AppointmentsRecord,
                     LostRangesRecord {
@@ -75,6 +77,7 @@ public record StoredMetadata(
         List<ShardRoute> shardRoutes = new ArrayList<>();
         List<MoveRecord> moves = new ArrayList<>();
         List<ShardPins.ShardPinRecord> shardPins = new ArrayList<>();
+        List<SplitSwitches.SplitSwitchRecord> splitSwitches = new ArrayList<>();
         List<RequestLog.RequestRecord> requests = new ArrayList<>();
         List<CoordinatorNamesRecord.CoordinatorName> coordinatorNames = List.of();
         List<PrimaryPinRecord> primaryPins = new ArrayList<>();
@@ -93,6 +96,7 @@ public record StoredMetadata(
                 case ShardRecord entry -> shardRoutes.add(entry.route());
                 case MoveRecord entry -> moves.add(entry);
                 case ShardPins.ShardPinRecord entry -> shardPins.add(entry);
+                case SplitSwitches.SplitSwitchRecord entry -> splitSwitches.add(entry);
                 case RequestLog.RequestRecord entry -> requests.add(entry);
                 case PrimaryPinRecord entry -> primaryPins.add(entry);
                 case AppointmentsRecord entry -> appointments.add(entry);
@@ -105,6 +109,7 @@ public record StoredMetadata(
                 shardRoutes,
                 moves,
                 shardPins,
+                splitSwitches,
                 requests,
                 coordinatorNames,
                 appointments,

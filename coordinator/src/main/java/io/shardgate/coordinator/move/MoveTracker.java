@@ -194,6 +194,7 @@ public final class MoveTracker {
             conflicts.compareReports(group, reports);
             reports.forEach(report -> handleReport(group, heartbeat.term(), report));
             endMovesOfDroppedShards(group, reports);
+            splits.forgetEndedSwitches(group, heartbeat.term());
             reportBases.updateBase(group, heartbeat, reports);
         }
         for (Move move : group.listOutgoingMoves()) {

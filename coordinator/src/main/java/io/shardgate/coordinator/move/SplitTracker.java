@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.move;
 
+import io.shardgate.coordinator.metadata.SplitSwitches.SplitSwitchRecord;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
@@ -19,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs at most one split in each group: it has the members prepare the children, and then has the primary log the split. It stores
- * nothing, because only that log entry has an effect, and the shard map follows from the primary's reports.
+ * Runs at most one split in each group: it has the members prepare the children, and then has the primary log the split. Only that log
+ * entry has an effect, and the shard map follows from the primary's reports. The balancer's switches are stored, so that a pin can wait for them.
  */
 public final class SplitTracker {
     private static final Logger LOGGER = LoggerFactory.getLogger(SplitTracker.class);
@@ -41,6 +42,10 @@ public final class SplitTracker {
         final Set<Long> readyIncarnations = new HashSet<>();
         boolean isRunning = true;
         boolean isSwitchRequested;
+
+        /** The term for which the balancer's switch is durable, or 0. */
+        long switchTerm;
+
         String refusal = "";
 
         Attempt(ShardRoute route, long requestId, long startMillis) {
@@ -133,6 +138,13 @@ public final class SplitTracker {
         return !attempt.isRunning;
     }
 
+    /** Call it after the shard reports of the primary of {@code term}, which has every split that an earlier term can commit. */
+    void forgetEndedSwitches(Group group, long term) {
+        state.splitSwitches.removeSwitches(stored -> stored.route().groupId() == group.id
+                && (stored.term() != term
+                        || !state.getShard(stored.route().shardId()).getRoute().equals(stored.route())));
+    }
+
     public void handleReply(ControlMessage.SplitReply reply) {
         Attempt attempt = lastAttemptsByGroupId.get(reply.route().groupId());
         if (attempt == null || !attempt.isRunning || !attempt.route.equals(reply.route())) {
@@ -147,6 +159,17 @@ public final class SplitTracker {
         }
     }
 
+    /** Returns whether the switch may be requested. */
+    private boolean storeSwitch(Attempt attempt, long term) {
+        if (attempt.requestId != 0 || context.writer.getFormatLevel() < FormatLevels.SPLIT_SWITCHES) {
+            return true;
+        } else if (attempt.switchTerm != term) {
+            state.splitSwitches.addSwitch(new SplitSwitchRecord(attempt.route, term));
+            context.writer.runWhenDurable(() -> attempt.switchTerm = term);
+        }
+        return attempt.switchTerm == term;
+    }
+
     private void pollMembers(Attempt attempt) {
         Group group = state.getGroups().get(attempt.route.groupId());
         attempt.isRunning &= group != null
@@ -159,7 +182,9 @@ public final class SplitTracker {
                             .allMatch(member -> attempt.readyIncarnations.contains(
                                     member.getHeartbeat().incarnation()));
             attempt.isSwitchRequested |= isSwitchDue;
-            members.forEach(member -> member.sendMessage(new ControlMessage.SplitRequest(attempt.route, isSwitchDue)));
+            ControlMessage.SplitRequest request = new ControlMessage.SplitRequest(
+                    attempt.route, isSwitchDue && storeSwitch(attempt, group.getAllocatedTerm()), attempt.switchTerm);
+            members.forEach(member -> member.sendMessage(request));
             context.scheduleTask(POLL_INTERVAL_MILLIS, () -> pollMembers(attempt));
         }
     }

@@ -7,9 +7,9 @@ import io.shardgate.coordinator.metadata.MetadataStore.Reachability;
 import io.shardgate.core.message.RelayMessage.CoordinatorPing;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -51,7 +51,9 @@ public final class CoordinatorMesh {
         Reachability reachability = findReachability();
         store.setReachability(reachability);
         CoordinatorPing ping = new CoordinatorPing(
-                environment.getNodeId(), isElected.getAsBoolean() && reachability != Reachability.UNREACHABLE, List.copyOf(pingsByNodeId.keySet()));
+                environment.getNodeId(),
+                isElected.getAsBoolean() && reachability != Reachability.UNREACHABLE,
+                List.copyOf(pingsByNodeId.keySet()));
         listPeers().stream().filter(Peer::isWritable).forEach(peer -> peer.sendMessage(ping));
         environment.scheduleTask(TICK_INTERVAL_NANOS, this::runTicks);
     }

@@ -50,8 +50,8 @@ public final class MessageRelay {
     }
 
     public void forwardProbe(Peer sender, RouteProbe probe) {
-        Connection connection =
-                connectionsByLink.computeIfAbsent(sender, _ -> new Connection(++lastConnectionId, probe.nodeId(), sender));
+        Connection connection = connectionsByLink.computeIfAbsent(
+                sender, _ -> new Connection(++lastConnectionId, probe.nodeId(), sender));
         connectionsById.put(connection.id, connection);
         otherCoordinators.get().stream()
                 .filter(Peer::isWritable)
@@ -104,7 +104,8 @@ public final class MessageRelay {
             }
         } else if (otherCoordinators.get().contains(peer)) {
             connectionsById.values().stream()
-                    .filter(other -> other.elected != null && other.elected.link().equals(peer))
+                    .filter(other ->
+                            other.elected != null && other.elected.link().equals(peer))
                     .toList()
                     .forEach(this::closeConnection);
         }

@@ -6,6 +6,7 @@ import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.PoolsRecord;
 import io.shardgate.coordinator.metadata.RequestLog;
 import io.shardgate.coordinator.metadata.ShardPins;
+import io.shardgate.coordinator.metadata.SplitSwitches;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -44,6 +45,7 @@ public final class ClusterState {
     public final AppointmentHistory appointments;
     public final PrimaryPins primaryPins;
     public final ShardPins shardPins;
+    public final SplitSwitches splitSwitches;
     public final RestoreState restore;
     public final RequestLog requestLog;
     public final UnfitNodes unfitNodes;
@@ -68,6 +70,7 @@ public final class ClusterState {
         this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
         this.requestLog = new RequestLog(context.writer, stored.requests());
         this.shardPins = new ShardPins(context.writer, stored.shardPins());
+        this.splitSwitches = new SplitSwitches(context.writer, stored.splitSwitches());
         this.restore = new RestoreState(context.writer, stored);
         this.unfitNodes = new UnfitNodes(context);
         for (GroupRecord group : stored.groups()) {

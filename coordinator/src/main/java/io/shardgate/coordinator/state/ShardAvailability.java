@@ -1,12 +1,12 @@
 package io.shardgate.coordinator.state;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
 import io.shardgate.core.topology.SpaceLevel;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** Whether a shard takes writes, or why not. The status, the gauges and the routers' outage notices all derive from it. */
 public enum ShardAvailability {
@@ -21,7 +21,8 @@ public enum ShardAvailability {
     NOT_COMMITTING;
 
     /** Returns a function for the present state of the cluster, which examines each group once. */
-    public static Function<Shard, ShardAvailability> createClassifier(ClusterState state, IntPredicate isShardContested) {
+    public static Function<Shard, ShardAvailability> createClassifier(
+            ClusterState state, IntPredicate isShardContested) {
         Map<Integer, IntFunction<ShardAvailability>> classifiersByGroupId = new HashMap<>();
         state.getGroups().forEach((groupId, group) -> classifiersByGroupId.put(groupId, classifyShards(group)));
         return shard -> {

@@ -410,7 +410,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 }
                 reportCandidates(handle, listener);
                 if (reachability == Reachability.UNREACHABLE && offers.hasOtherOffer(handle, candidateNames)) {
-                    LOGGER.warn("resigning: a majority of the coordinators can connect to another one, and not to this one");
+                    LOGGER.warn(
+                            "resigning: a majority of the coordinators can connect to another one, and not to this one");
                     isResigning = true;
                 }
                 if (isResigning

@@ -154,7 +154,8 @@ public record ClusterStatus(
 
     /** Returns whether the cluster is initialized, and each shard is served or {@linkplain ShardStatus#isBlocked blocked}. */
     public boolean isReadyOrBlocked() {
-        return isReady || (!shards.isEmpty() && shards.stream().allMatch(shard -> shard.isServed() || shard.isBlocked()));
+        return isReady
+                || (!shards.isEmpty() && shards.stream().allMatch(shard -> shard.isServed() || shard.isBlocked()));
     }
 
     /** Requires a shard that exists and is not split. */

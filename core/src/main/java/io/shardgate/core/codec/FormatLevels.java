@@ -48,6 +48,9 @@ public final class FormatLevels {
     /** The first level whose coordinators know the commands {@code shard resolve} and {@code cluster restore}. */
     public static final int EXPLICIT_REPAIRS = 4;
 
+    /** The first level at which the balancer stores a split before it requests the switch. */
+    public static final int SPLIT_SWITCHES = 5;
+
     /** The first level at which the log entry of a write has its time. */
     public static final int WRITE_TIMES = 5;
 

@@ -313,9 +313,13 @@ public sealed interface ControlMessage extends Message {
      * Asks a member to keep the stores of the children of {@code route} ready, for as long as the request is repeated.
      *
      * @param isSwitchDue the primary is to log the split
+     * @param switchTerm if positive, only the primary of that term may do so
      */
     @Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
-    record SplitRequest(@Tag(1) ShardRoute route, @Tag(2) boolean isSwitchDue) implements ControlMessage {}
+    record SplitRequest(
+            @Tag(1) ShardRoute route,
+            @Tag(2) boolean isSwitchDue,
+            @Tag(3) long switchTerm) implements ControlMessage {}
 
     /** {@code refusal} is empty unless the member cannot take part in the split. */
     @Tag(value = 521, level = FormatLevels.SHARD_SPLITS)

@@ -1,9 +1,9 @@
 package io.shardgate.core.message;
 
-import java.util.List;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,10 @@ public sealed interface RelayMessage extends Message {
      * @param heardNodeIds the coordinators whose pings the sender has just received
      */
     @Tag(804)
-    record CoordinatorPing(@Tag(1) String nodeId, @Tag(2) boolean isReachableLeader, @Tag(3) List<String> heardNodeIds) implements RelayMessage {}
+    record CoordinatorPing(
+            @Tag(1) String nodeId,
+            @Tag(2) boolean isReachableLeader,
+            @Tag(3) List<String> heardNodeIds) implements RelayMessage {}
 
     static byte[] encodePayload(Message message) {
         return ByteBufUtil.getBytes(MessageCodec.writeMessage(Unpooled.buffer(), message));

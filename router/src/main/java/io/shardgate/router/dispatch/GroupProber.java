@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Looks for the new route of a request that is delayed. */
 final class GroupProber {
@@ -28,15 +29,17 @@ final class GroupProber {
     /** Asks the members of the request's group whether the primary has changed, or the shard has moved. */
     void probeGroup(RoutedRequest request, long nowNanos) {
         Group group = routes.findGroup(routes.getShard(request.shardId).groupId);
-        if (group == null) {
-            return;
+        if (group != null) {
+            group.probeRoles(nowNanos);
         }
-        group.probeRoles(nowNanos);
         if (!reachability.hasCoordinator()
                 && request.shardRequest.origin() != null
                 && nowNanos - request.startNanos >= OWNER_SEARCH_DELAY_NANOS
-                && !group.hasAnsweredSince(request.startNanos + 1)) {
+                && (group == null || !group.hasAnsweredSince(request.startNanos + 1))) {
             searchOwner(request, group, nowNanos);
+        }
+        if (group == null) {
+            return;
         }
         if (request.isWrite) {
             reachability.recordWaitingWrite(group, request.startNanos, nowNanos);
@@ -74,10 +77,10 @@ final class GroupProber {
     }
 
     /**
-     * Asks the other groups for a shard whose last known group may have been drained and removed. No shard has generation 0, so
+     * Asks the other groups for a shard whose last known group may have been drained and removed, or whose split was inferred. No shard has generation 0, so
      * the owner refuses such a write with its route. The command would change nothing.
      */
-    private void searchOwner(RoutedRequest request, Group silentGroup, long nowNanos) {
+    private void searchOwner(RoutedRequest request, @Nullable Group silentGroup, long nowNanos) {
         Long searchNanos = searchTimesByShardId.get(request.shardId);
         if (searchNanos != null && nowNanos - searchNanos < OWNER_SEARCH_INTERVAL_NANOS) {
             return;

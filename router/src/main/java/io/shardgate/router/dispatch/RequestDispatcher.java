@@ -293,6 +293,7 @@ public final class RequestDispatcher {
         Group group = routes.findGroup(shard.groupId);
         if (group == null) {
             request.delayReason = "the shard's group has no known primary";
+            prober.probeGroup(request, nowNanos);
             deferredRequests.holdRequest(request, nowNanos);
             return;
         }

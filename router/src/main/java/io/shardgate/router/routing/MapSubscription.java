@@ -1,12 +1,12 @@
 package io.shardgate.router.routing;
 
-import io.shardgate.core.runtime.CoordinatorRoute;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.SurveyMessage.ObservedCommit;
+import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.TaskScope;

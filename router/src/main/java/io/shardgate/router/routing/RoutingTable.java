@@ -195,6 +195,28 @@ public final class RoutingTable {
         return true;
     }
 
+    /**
+     * Marks the ancestors of the shard of {@code route} as split, unless one has a later route, as after a forced recovery. They get the lowest
+     * generation that their splits can have, so any later route replaces the inferred one.
+     */
+    public void inferSplits(ShardRoute route) {
+        if (route.shardId() < 0 || ShardIds.getRootId(route.shardId()) >= shards.length) {
+            return;
+        }
+        for (int levelCount = ShardIds.getDepth(route.shardId()); levelCount > 0; levelCount--) {
+            int ancestorId = ShardIds.getAncestorId(route.shardId(), levelCount);
+            Shard ancestor = getShard(ancestorId);
+            if (!splitShardIds.contains(ancestorId)) {
+                if (ancestor.generation >= route.generation()) {
+                    return;
+                }
+                updateShard(new ShardRoute(ancestorId, ancestor.generation + 1, -1, true), false);
+                // The published route replaces it, even with the same generation.
+                ancestor.streamId = 0;
+            }
+        }
+    }
+
     /** Like {@link #updateShard}. Only the coordinator knows which of two groups with one ID is the live one. */
     public boolean updateGroup(GroupRoute route, boolean isPublished) {
         Group known = groupsById.get(route.groupId());

@@ -163,7 +163,8 @@ public final class MetadataEnsemble {
         }
         if (leader != null
                 && leader.reachability == MetadataStore.Reachability.UNREACHABLE
-                && candidates.stream().anyMatch(client -> client.reachability == MetadataStore.Reachability.SUCCESSOR)) {
+                && candidates.stream()
+                        .anyMatch(client -> client.reachability == MetadataStore.Reachability.SUCCESSOR)) {
             context.coverage().countEvent("metadata.unreachableLeader");
             leader.resignElection();
         }

@@ -189,8 +189,9 @@ public final class SimulatedCluster {
                         .filter(move -> !move.hasEnded())
                         .map((MoveStatus move) -> "move has not ended: " + move)
                         .findFirst())
-                .or(() ->
-                        status.isReadyOrBlocked() ? Optional.empty() : Optional.of("cluster is not ready: " + status.shards()));
+                .or(() -> status.isReadyOrBlocked()
+                        ? Optional.empty()
+                        : Optional.of("cluster is not ready: " + status.shards()));
     }
 
     /** Returns the running member that serves as primary in the highest term, if any. */

@@ -1,20 +1,21 @@
 package io.shardgate.simulator.runtime;
 
+import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RelayMessage;
 import io.shardgate.core.message.RelayMessage.RelayReply;
 import io.shardgate.core.message.RelayMessage.RelayRequest;
-import java.util.Objects;
-import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ShardWrite;
+import java.util.Objects;
 
 /** A message with its sender and receiver. */
 public record Envelope(Host sender, Host receiver, long connectionId, Message message) {
     /** Between a process and its relay, observers and filters see the relayed message, as if that coordinator were the elected one. */
     public Envelope {
         byte[] payload = switch (message) {
-            case RelayRequest(long relayedId, byte[] content) when relayedId == RelayMessage.OWN_CONNECTION_ID -> content;
+            case RelayRequest(long relayedId, byte[] content)
+            when relayedId == RelayMessage.OWN_CONNECTION_ID -> content;
             case RelayReply(long relayedId, byte[] content) when relayedId == RelayMessage.OWN_CONNECTION_ID -> content;
             default -> null;
         };

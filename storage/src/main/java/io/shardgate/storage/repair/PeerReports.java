@@ -97,7 +97,10 @@ public final class PeerReports {
         ReceivedReport received = reportsByNodeId.get(peer.nodeId());
         return received == null
                 ? Integer.MAX_VALUE
-                : Math.clamp((context.getNanoTime() - received.receivedNanos()) / NodeContext.MILLISECOND, 0, Integer.MAX_VALUE);
+                : Math.clamp(
+                        (context.getNanoTime() - received.receivedNanos()) / NodeContext.MILLISECOND,
+                        0,
+                        Integer.MAX_VALUE);
     }
 
     /** {@code latencyNanos} is positive exactly while this member is a serving primary. */

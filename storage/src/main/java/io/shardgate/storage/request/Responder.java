@@ -99,7 +99,7 @@ final class Responder {
         if (reason == RefusalReason.STALE_ROUTE && call.isWrite()) {
             staleEpochCounter.accept(1);
         }
-        ShardState shard = findShardOrAncestor(call.request.shardId());
+        ShardState shard = findShardForRoute(call);
         Role role = roles.getRole();
         ShardRoute shardRoute = null;
         GroupRoute groupRoute = null;
@@ -161,6 +161,21 @@ final class Responder {
                 (int) (context.environment().getUtilization() * 100),
                 plan == null ? -1 : plan.target().groupId(),
                 roles.findServingPrimary() == null ? 0 : data.state().getCommitIndex());
+    }
+
+    /** A router that searches for an owner, with generation 0, may have missed splits. It infers them from the route of a descendant. */
+    private @Nullable ShardState findShardForRoute(StorageRequest call) {
+        int shardId = call.request.shardId();
+        ShardState shard = findShardOrAncestor(shardId);
+        if (!call.isWrite()
+                || call.request.generation() != 0
+                || (shard != null && shard.getPhase().isOwner())) {
+            return shard;
+        }
+        return data.state().listShards().stream()
+                .filter(other -> other.getPhase().isOwner() && ShardIds.containsShard(shardId, other.getShardId()))
+                .findFirst()
+                .orElse(shard);
     }
 
     /** A forced recovery may have undone the split that a router has seen. */
