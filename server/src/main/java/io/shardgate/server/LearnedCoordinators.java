@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,8 @@ public final class LearnedCoordinators {
     private static final String ADOPTED_KEY = "adopted";
     private static final String DIAL_KEY = "dial";
     private static final String MEMBERS_KEY = "members";
+    private static final String CONTINUITY_KEY = "continuityId";
+    private static final String INCARNATIONS_KEY = "incarnations";
 
     /** The checksum is in a comment, which an earlier release drops when it changes the addresses. */
     private static final String CHECKSUM_PREFIX = "crc32c=";
@@ -136,6 +139,32 @@ public final class LearnedCoordinators {
         return new CoordinatorDirectory(alternatives, entry -> writer.execute(() -> storeEntry(entry)));
     }
 
+    /** Returns the coordinator processes that were stored with {@code continuityId}. A copy of the directory cannot continue that ID. */
+    List<Long> readIncarnations(long continuityId) {
+        Properties properties = readOwnProperties();
+        return Long.toString(continuityId).equals(properties.getProperty(CONTINUITY_KEY))
+                ? getList(properties, INCARNATIONS_KEY).stream()
+                        .map(Long::valueOf)
+                        .toList()
+                : List.of();
+    }
+
+    /** Call it on the writer of {@link #loadDirectory}. */
+    void storeIncarnations(long continuityId, List<Long> incarnations) {
+        try {
+            if (!incarnations.equals(readIncarnations(continuityId))) {
+                Properties properties = readOwnProperties();
+                properties.setProperty(CONTINUITY_KEY, Long.toString(continuityId));
+                properties.setProperty(
+                        INCARNATIONS_KEY,
+                        incarnations.stream().map(String::valueOf).collect(Collectors.joining(",")));
+                writeProperties(properties);
+            }
+        } catch (IOException | UncheckedIOException e) {
+            LOGGER.warn("Cannot store the coordinators' incarnations in file={}: {}", file, e.toString());
+        }
+    }
+
     private void storeEntry(Entry entry) {
         try {
             if (isCache && entry.dialAddresses().containsAll(configuredAddresses)) {
@@ -165,7 +194,8 @@ public final class LearnedCoordinators {
     private void writeProperties(Properties properties) throws IOException {
         properties.setProperty(OWNER_KEY, owner);
         ByteArrayOutputStream content = new ByteArrayOutputStream();
-        properties.store(content, properties.containsKey(DIAL_KEY) ? formatChecksum(properties) : null);
+        boolean needsChecksum = properties.containsKey(DIAL_KEY) || properties.containsKey(INCARNATIONS_KEY);
+        properties.store(content, needsChecksum ? formatChecksum(properties) : null);
         DurableFiles.createDirectories(
                 Objects.requireNonNull(file.toAbsolutePath().getParent()));
         DurableFiles.replaceFile(file, content.toByteArray());

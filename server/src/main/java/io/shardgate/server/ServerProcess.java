@@ -38,6 +38,7 @@ public abstract class ServerProcess implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
     private final ProcessSettings settings;
+    private final LearnedCoordinators learned;
     private final ProcessIdentity identity;
     private final ExecutorService addressWriter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("address-writer").factory());
@@ -50,6 +51,7 @@ public abstract class ServerProcess implements AutoCloseable {
 
     ServerProcess(ProcessSettings settings, LearnedCoordinators learned) {
         this.settings = settings;
+        this.learned = learned;
         this.identity = new ProcessIdentity(settings.nodeId(), learned.loadDirectory(addressWriter));
     }
 
@@ -138,6 +140,13 @@ public abstract class ServerProcess implements AutoCloseable {
                 settings.createTransportSettings(),
                 new MetricRegistry(),
                 this::handleFailure));
+    }
+
+    /** Keeps the clients that know only the coordinator processes which an earlier process with {@code continuityId} has reached. */
+    final void inheritIncarnations(long continuityId) {
+        identity.inheritIncarnations(
+                learned.readIncarnations(continuityId),
+                incarnations -> addressWriter.execute(() -> learned.storeIncarnations(continuityId, incarnations)));
     }
 
     /** Registers {@code resource} to be closed before those that were added earlier. */

@@ -115,6 +115,7 @@ public final class StorageProcess extends ServerProcess {
         environment.execute(watchdog::beginRecovery);
         StorageNode node = environment.startStateMachine(
                 () -> new StorageNode(environment, disk, settings.createStorageSettings(), new ObjectStores()));
+        inheritIncarnations(environment.callAsync(node::getStatus).join().continuityId());
         environment.startListener(settings.process().listenAddress());
         new StallReporter(
                         transferEnvironment,

@@ -13,11 +13,14 @@ import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.file.ContinuityDirectory;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.RelayMessage.RouteProbe;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.topology.Location;
 import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
@@ -52,6 +55,7 @@ class InProcessClusterTest {
     private static final List<String> STORAGE_IDS = List.of("storage-0", "storage-1", "storage-2");
     private static final List<String> NODE_IDS =
             List.of("coordinator", "router", "storage-0", "storage-1", "storage-2");
+    private static final String ACCEPTANCE_DESCRIPTION = "the node's answer to the isolated router";
     private static final int PORTS_PER_PROCESS = 6;
     private static final SecuritySettings SECURITY = new SecuritySettings(
             new Secret("client", "test"), new Secret("admin", "test"), new Secret("cluster", "test"), null);
@@ -59,6 +63,7 @@ class InProcessClusterTest {
     private final int basePort = Ports.reserveRange(NODE_IDS.size() * PORTS_PER_PROCESS);
     private final Map<String, StorageProcess> storageProcesses = new HashMap<>();
     private final AdminClient adminClient = new AdminClient(SECURITY);
+    private ContinuityDirectory continuityDirectory = ContinuityDirectory.DEFAULT;
     private CoordinatorProcess coordinator;
     private RouterProcess router;
 
@@ -67,8 +72,7 @@ class InProcessClusterTest {
 
     @BeforeEach
     void startCluster() {
-        coordinator = CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
-                createSettings("coordinator"), directory.resolve("coordinator"), null, PlacementSettings.DEFAULT));
+        startCoordinator();
         router = RouterProcess.startProcess(
                 new RouterProcessSettings(
                         createSettings("router"), 2, TIMEOUT, Duration.ZERO, false, true, false, null),
@@ -272,6 +276,47 @@ class InProcessClusterTest {
         assertThatThrownBy(() -> CoordinatorProcess.startProcess(settings)).hasMessageContaining("is in use");
     }
 
+    @Test
+    void restartedNodeAcceptsARouterThatKnowsOnlyAFormerCoordinatorProcess() {
+        assertIsolatedRouterIsAccepted(ContinuityDirectory.DEFAULT);
+    }
+
+    /** A copy of the node has the same input, and must refuse that router. */
+    @Test
+    @ExpectedFailure(ACCEPTANCE_DESCRIPTION)
+    void rebootedNodeAcceptsARouterThatKnowsOnlyAFormerCoordinatorProcess() {
+        assertIsolatedRouterIsAccepted(new ContinuityDirectory(directory.resolve("empty-continuity")));
+    }
+
+    private void assertIsolatedRouterIsAccepted(ContinuityDirectory laterDirectory) {
+        String nodeId = getGroup().asyncFollower();
+        try (ProbeClient client = new ProbeClient(createSettings("router"))) {
+            assertThat(client.isAnswered(
+                            environment -> environment.getCoordinatorPeer(
+                                    getAddress("coordinator").toString()),
+                            new RouteProbe("probe", 1)))
+                    .isTrue();
+            coordinator.close();
+            startCoordinator();
+            storageProcesses.remove(nodeId).close();
+            continuityDirectory = laterDirectory;
+            startStorage(nodeId);
+            waitUntilHealthy();
+
+            assertThat(client.isAnswered(
+                            environment -> environment.getPeer(
+                                    nodeId, getAddress(nodeId).toString()),
+                            new Ping(1)))
+                    .as(ACCEPTANCE_DESCRIPTION)
+                    .isTrue();
+        }
+    }
+
+    private void startCoordinator() {
+        coordinator = CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
+                createSettings("coordinator"), directory.resolve("coordinator"), null, PlacementSettings.DEFAULT));
+    }
+
     private void startStorage(String nodeId) {
         storageProcesses.put(
                 nodeId,
@@ -295,7 +340,7 @@ class InProcessClusterTest {
                 Duration.ZERO,
                 Location.UNKNOWN,
                 false,
-                ContinuityDirectory.DEFAULT);
+                continuityDirectory);
     }
 
     private Jedis connectClient() {

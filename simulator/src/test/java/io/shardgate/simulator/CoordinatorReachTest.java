@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.ControlMessage.RelayContacts;
 import io.shardgate.core.message.ControlMessage.StallReport;
+import io.shardgate.core.message.RelayMessage;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedProcess;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Partitions between single coordinators and one of three groups. */
+/** Partitions between single coordinators and one of three groups. No process knows a relay, as with release 0.3.0, so only elections help. */
 class CoordinatorReachTest {
     private final Scenario scenario = new Scenario(3, 3);
     private final Host elected = scenario.getElectedCoordinator();
@@ -24,6 +25,7 @@ class CoordinatorReachTest {
 
     @BeforeEach
     void startKeepAlives() {
+        scenario.network.dropMessages(Scenario.hasType(RelayMessage.class));
         scenario.cluster.listStorageHosts().forEach(host -> sendKeepAlives(host.getProcess()));
         scenario.submitDeposit();
     }

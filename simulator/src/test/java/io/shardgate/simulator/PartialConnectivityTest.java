@@ -2,7 +2,12 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.message.AdminMessage;
 import io.shardgate.core.message.ControlMessage.StallReport;
+import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RelayMessage;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
@@ -11,6 +16,8 @@ import io.shardgate.simulator.runtime.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links to the elected coordinator fail, while every process still reaches a majority of the coordinators. */
 class PartialConnectivityTest {
@@ -50,6 +57,75 @@ class PartialConnectivityTest {
         primary.killProcess();
 
         assertWriteSucceeds();
+    }
+
+    @Test
+    void groupsFailOverWithoutAnElectionIfEachMemberReachesAnotherCoordinator() {
+        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+        List<Host> coordinators = List.copyOf(scenario.cluster.getCoordinators());
+        scenario.network.blockPorts((client, server) -> members.contains(client)
+                && coordinators.contains(server)
+                && members.indexOf(client) != coordinators.indexOf(server));
+        long electionCount = scenario.cluster.getMetadata().getElectionCount();
+        primary.killProcess();
+
+        assertWriteSucceeds();
+        assertThat(scenario.cluster.getMetadata().getElectionCount()).isEqualTo(electionCount);
+        assertThat(scenario.cluster.fetchStatus().problems())
+                .anyMatch(problem -> problem.endsWith("only through another coordinator"));
+    }
+
+    @Test
+    void routerUsesTheOtherRelayOnceItsFirstOneIsCutOffFromTheElectedCoordinator() {
+        cutLinks(scenario.cluster.getRouters(), List.of(elected));
+        Host relay = scenario.runUntilSent(Scenario.hasType(MapUpdate.class)
+                        .and(Scenario.hasReceiver(scenario.router))
+                        .and(Scenario.hasSender(elected).negate()))
+                .sender();
+        cutLinks(List.of(relay), List.of(elected));
+        cutLinks(scenario.cluster.getRouters(), List.of(primary));
+
+        assertWriteSucceeds();
+    }
+
+    @Test
+    void coordinatorsThatCannotConnectToEachOtherHoldNoElection() {
+        long electionCount = scenario.cluster.getMetadata().getElectionCount();
+        cutLinks(scenario.cluster.getCoordinators(), scenario.cluster.getCoordinators());
+        primary.killProcess();
+
+        assertWriteSucceeds();
+        assertThat(scenario.cluster.getMetadata().getElectionCount()).isEqualTo(electionCount);
+    }
+
+    /** Coordinators of release 0.3.0 send no pings. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void coordinatorsOfTheEarlierReleaseCauseNoElection(int earlierCount) {
+        List<Host> earlier = scenario.cluster.getCoordinators().stream()
+                .<Host>map(host -> host)
+                .filter(host -> !host.equals(elected))
+                .limit(earlierCount)
+                .toList();
+        long electionCount = scenario.cluster.getMetadata().getElectionCount();
+        scenario.network.dropMessages(Scenario.hasType(RelayMessage.class)
+                .and(envelope -> earlier.contains(envelope.sender()) || earlier.contains(envelope.receiver())));
+
+        assertWriteSucceeds();
+        assertThat(scenario.cluster.getMetadata().getElectionCount()).isEqualTo(electionCount);
+    }
+
+    /** A relay has only the cluster secret. */
+    @Test
+    void relayedAdministrativeRequestAndMalformedPayloadAreIgnored() {
+        ProbeHost relay = new ProbeHost(scenario.network, "relay");
+        Message request = new AdminMessage.AdminRequest(1, new AdminCommand.GetStatus());
+        relay.sendMessage(elected, new RelayMessage.RelayRequest(1, RelayMessage.encodePayload(request)));
+        relay.sendMessage(elected, new RelayMessage.RelayRequest(1, new byte[] {-1, -1, 3}));
+        scenario.runForMillis(2_000);
+
+        assertThat(relay.answers).isEmpty();
+        assertThat(elected.isRunning()).isTrue();
     }
 
     /** Replaces the transport's StallReporter, which the simulator does not run. */

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +26,14 @@ public final class ProcessIdentity {
     /** The former incarnations keep a process connected that has been cut off while the coordinators restarted. */
     private static final int MAX_INCARNATIONS_PER_ADDRESS = 16;
 
+    private static final int MAX_INHERITED_COUNT = 128;
+
     private final String nodeId;
     private final @Nullable CoordinatorDirectory directory;
     private final long incarnation = new SecureRandom().nextLong();
     private final Map<String, LinkedHashSet<Long>> coordinatorIncarnationsByAddress = new HashMap<>();
+    private List<Long> inheritedIncarnations = List.of();
+    private Consumer<List<Long>> incarnationListener = _ -> {};
     private long clusterId;
     private volatile CoordinatorAddresses announcedCoordinators = CoordinatorAddresses.NONE;
     private volatile boolean areLinkFaultsEnabled;
@@ -90,13 +96,34 @@ public final class ProcessIdentity {
         }
     }
 
+    /**
+     * Accepts the clients that the predecessor of this process accepted, which requires the proof that this is no copy. Its own connections do not
+     * claim these {@code incarnations}. {@code listener} receives the list for the next process, now and after each change, and must not block.
+     */
+    public synchronized void inheritIncarnations(List<Long> incarnations, Consumer<List<Long>> listener) {
+        inheritedIncarnations = incarnations;
+        incarnationListener = listener;
+        notifyListener();
+    }
+
+    private void notifyListener() {
+        incarnationListener.accept(Stream.concat(listCoordinatorIncarnations().stream(), inheritedIncarnations.stream())
+                .distinct()
+                .limit(MAX_INHERITED_COUNT)
+                .toList());
+    }
+
     /** Records what the authenticated coordinator at {@code address} has announced. */
     synchronized void recordCoordinator(String address, ServerName coordinator) {
         LinkedHashSet<Long> incarnations =
                 coordinatorIncarnationsByAddress.computeIfAbsent(address, _ -> new LinkedHashSet<>());
+        boolean isKnown = incarnations.containsAll(coordinator.coordinatorIncarnations());
         coordinator.coordinatorIncarnations().forEach(incarnations::addLast);
         while (incarnations.size() > MAX_INCARNATIONS_PER_ADDRESS) {
             incarnations.removeFirst();
+        }
+        if (!isKnown) {
+            notifyListener();
         }
     }
 
@@ -124,7 +151,8 @@ public final class ProcessIdentity {
         }
         List<Long> incarnations = listCoordinatorIncarnations();
         boolean hasSameCoordinators = incarnations.equals(expected.coordinatorIncarnations())
-                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations());
+                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations())
+                || !Collections.disjoint(inheritedIncarnations, expected.coordinatorIncarnations());
         return hasSameCoordinators ? Status.ACCEPTED : Status.OTHER_COORDINATORS;
     }
 
