@@ -212,6 +212,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Idle connections kept a coordinator out of the quorum](idle-quorum-connections.md)
 - [An elected coordinator that no storage node reached blocked all failovers](isolated-coordinator-resigns.md)
 - [A process that no coordinator reaches cannot connect to a restarted node](isolated-process-and-restarted-node.md)
+- [A process that reached only the other coordinators was never heard](only-the-elected-coordinator-listened.md)
+- [A coordinator that nobody could connect to stayed elected](unreachable-coordinator-stayed-elected.md)
 - [A primary without a coordinator did not exclude its blank follower](late-exclusion-of-a-blank-follower.md)
 - [A flipped bit in `learned-coordinators` kept a node from rejoining](learned-coordinators-checksum.md)
 - [Old metadata removed a member's current disk from the list](list-version-issued-twice.md)
@@ -257,6 +259,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A cut-off router never answered a command for an unknown pool](unknown-pool-on-a-cut-off-router.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
 - [A split used the margin of free space, and ignored a pin](split-admission.md)
+- [A pin did not stop a split whose switch a former coordinator had requested](pin-missed-a-former-switch.md)
+- [A router without coordinators never found a shard that was split and drained](router-never-found-split-shard.md)
 - [Empty coordinators never learned a split whose group was removed](split-of-a-removed-group.md)
 - [A split ended all three members for lack of file descriptors](split-without-descriptors.md)
 
@@ -419,6 +423,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`check-stop` counted a dead coordinator](check-stop-dead-coordinator.md)
 - [`node check-stop` permitted a stop that ended the writes](check-stop-ignores-full-member.md)
 - [`check-stop` counted dead coordinators of an external ZooKeeper](check-stop-with-external-zookeeper.md)
+- [`node check-stop` overlooked failed links and expired certificates](check-stop-ignored-links.md)
+- [`status` said `ready` for shards that took no writes](ready-while-a-shard-took-no-writes.md)
 - [One host's idle connections displaced other hosts' logins](idle-connections-displace-logins.md)
 - [JSON output passed a player's control characters to the terminal](json-passed-control-characters.md)
 - [The last user of the users file could not be removed](last-user-keeps-access.md)

@@ -11,6 +11,6 @@ resigns once they have outnumbered the nodes that it answers for 3 s. A local ru
 would cause elections whenever the storage nodes are stopped, as in a restore.
 The first version passed only in the simulator: it took the addresses from the candidates, which only an elected coordinator knows.
 
-**Cost.** `StallReport` has a new, skippable field. A minority of nodes that is cut off from only the elected coordinator stays unsupervised.
+**Cost.** `StallReport` has a new, skippable field. A minority of nodes that is cut off from only the elected coordinator stayed unsupervised until [the relay](only-the-elected-coordinator-listened.md).
 
 **Test.** `FailoverLivenessTest.coordinatorThatNoStorageNodeReachesResigns`, and the opposite case beside it.

@@ -1,6 +1,6 @@
 # A process that no coordinator reaches cannot connect to a restarted node
 
-**Open.** It is the cost of the handshake in [restored-copies.md](../restored-copies.md).
+**Open after a reboot.** It is the cost of the handshake in [restored-copies.md](../restored-copies.md).
 
 **Symptom.** A process is cut off from all coordinators, each of them restarts, and so does a storage node. The node refuses that process with
 `no coordinator in common` until the process reaches any coordinator.
@@ -16,9 +16,16 @@ of a process of its original. In another DNS scope it also has the same files an
 
 Each replaces an outage that ends with the partition by a risk of lost writes.
 
-An independent model tester refuted that the input is the same: the original has its continuity record, and a copy does not. A node could store the incarnations there, and load them
-if the record proves its disk current. Only reboots would remain. That is not built yet.
+An independent model tester refuted that the input is the same: the original has its continuity record, and a copy does not.
+
+**Fix.** A node stores the incarnations in `learned-coordinators` with its continuity ID, and its successor loads them only if it continues that ID on the same command line. It then accepts
+the same clients as a process that had never stopped. It does not claim them in its own connections, so even a copy of a whole host cannot connect to the original.
+
+**What remains.** Without the record, two runs give the node the same input: its files, its command line, new incarnations at the coordinators' names, and a client that knows only the stored ones.
+In the first, its host has rebooted and the client is its own router. In the second, it is a copy in another DNS scope, and the client is the original's router, whose
+writes the copy would acknowledge. Permanent continuity records avoid the case. This argument awaits an independent attempt to refute it.
 
 Release 0.3.0 accepted equal coordinator addresses, and [lost writes](copy-with-equal-addresses.md) in that way.
 
 **Test.** `ServerIdentityTest.refusesTheRouterOfACopyWithTheSameCoordinatorAddresses` shows the refusal, and that it ends with the first contact to a coordinator.
+`InProcessClusterTest` has the restart, and the reboot as an expected failure.

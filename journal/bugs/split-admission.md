@@ -8,6 +8,6 @@
 
 **Fix.** A member needs the shard's size above its margin. A pin cancels the balancer's attempt. Once the switch has been requested, the pin waits for the outcome, and fails if the shard was split.
 
-An attempt is not stored, so a pin does not wait for a switch that a former coordinator has requested.
+A switch that a former coordinator has requested [needed a second fix](pin-missed-a-former-switch.md).
 
 **Test.** `SplitAdmissionTest`.

@@ -28,6 +28,19 @@ class ReportedReadinessTest {
     }
 
     @Test
+    void groupWithoutDiskSpaceIsNotReady() {
+        int volumeBytes = 2_000_000;
+        for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
+            member.setVolumeBytes(volumeBytes);
+            member.setForeignBytes(volumeBytes - member.getImage().getUsedBytes());
+        }
+        scenario.runForMillis(20_000);
+
+        assertReadinessMatchesWrite();
+        assertThat(scenario.runCommand("GET", "sword").isNull()).isTrue();
+    }
+
+    @Test
     void shardWithoutAnIntactCopyIsNotReady() {
         DamageScenario damage = new DamageScenario(scenario);
         scenario.submitDeposit();
