@@ -275,9 +275,9 @@ final class ElectedCoordinator {
         return backups;
     }
 
-    boolean hasCompleteLog(Heartbeat heartbeat) {
+    boolean hasCompleteLog(FenceReply reply, Heartbeat heartbeat) {
         Group group = state.findGroupOf(heartbeat.nodeId());
-        return group != null && group.completeLogs.isComplete(heartbeat);
+        return group != null && group.completeLogs.isComplete(reply, heartbeat);
     }
 
     ClusterStatus getStatus() {
@@ -296,6 +296,14 @@ final class ElectedCoordinator {
                         .map(state::getShard)
                         .anyMatch(
                                 shard -> shard.isActivated() && classifier.apply(shard) != ShardAvailability.WRITABLE));
+    }
+
+    long getMaxLagMillis() {
+        return state.getNodes().values().stream()
+                .filter(node -> node.isRunning() && state.findGroupOf(node.getId()) != null)
+                .mapToLong(node -> node.lag.getLagMillis())
+                .max()
+                .orElse(0);
     }
 
     int countRunningMoves() {
