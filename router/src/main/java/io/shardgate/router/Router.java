@@ -305,8 +305,8 @@ public final class Router implements StateMachine {
             }
             case DataRefusal refusal -> {
                 node.recordUtilization(refusal.hints());
-                if (refusal.shardRoute() instanceof ShardRoute route) {
-                    routes.inferSplits(route);
+                if (refusal.shardRoute() != null) {
+                    routes.inferSplits(refusal.shardRoute());
                 }
                 learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
                 responses.handleRefusal(node, refusal, nowNanos);
