@@ -32,9 +32,9 @@ class FollowerLagTest {
         String problem = slowFollower.getNodeId() + " is 5 s behind in " + step + " the log";
         assertStopIsRefused(fastFollower, problem);
         assertStopIsRefused(primary, problem);
-        assertThat(checkStop(slowFollower)).isInstanceOf(AdminResult.Done.class);
         assertThat(scenario.fetchGroup(0).isHealthy()).isFalse();
         assertThat(scenario.cluster.fetchStatus().problems()).contains("group 0: " + problem);
+        assertThat(checkStop(slowFollower)).isInstanceOf(AdminResult.Done.class);
         assertThat(scenario.cluster.getGroupHosts(0))
                 .filteredOn(host -> !host.isReady())
                 .containsExactly(slowFollower);

@@ -31,11 +31,13 @@ class ReportedReadinessTest {
         int volumeBytes = 2_000_000;
         for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
             member.setVolumeBytes(volumeBytes);
+            member.setReserveBytes(volumeBytes / 16);
             member.setForeignBytes(volumeBytes - member.getImage().getUsedBytes());
         }
         scenario.runForMillis(20_000);
 
         assertReadinessMatchesWrite();
+        assertThat(scenario.runCommand("SET", "sword", "bought")).asString().contains("NOSPACE");
         assertThat(scenario.runCommand("GET", "sword").isNull()).isTrue();
     }
 
