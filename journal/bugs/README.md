@@ -442,6 +442,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A cluster with Ed25519 or P-521 keys never served](tls-key-types.md)
 - [Thousands of incomplete requests ended a process without any secret](unauthenticated-connection-count.md)
 - [An upgrade right after an election ended the routers of the earlier release](upgrade-overlooks-routers.md)
+- [The connections of a lost host blocked `cluster upgrade`](dead-connection-blocked-upgrade.md)
 - [A client without a secret ended a coordinator](zookeeper-client-port.md)
 - [One peer could fill a coordinator's log](zookeeper-log-flood.md)
 - [The certificate alert ended when the certificate expired](certificate-alert-ended-at-expiry.md)

@@ -13,6 +13,6 @@ an election. That timer costs only availability. Waiting alone was rejected: a p
 
 A router that has no connection to any storage node or to the elected coordinator is not seen, like a stopped one. It serves nobody then.
 
-**Cost.** One optional heartbeat field. The connection of a dead host blocks the upgrade until TCP's keep-alive ends it, for up to about ten minutes.
+**Cost.** One optional heartbeat field. The connection of a dead host [blocked the upgrade](dead-connection-blocked-upgrade.md) at first.
 
 **Tests.** `FormatLevelTest.refusesBesideAnEarlierRouterThatIsPausedDuringAnElection` and `refusesBesideAnIdleEarlierRouterThatFindsTheElectedCoordinatorLate`.

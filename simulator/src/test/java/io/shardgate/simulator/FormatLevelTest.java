@@ -98,6 +98,16 @@ class FormatLevelTest {
     }
 
     @Test
+    void ignoresTheConnectionsOfAnEarlierRouterWhoseHostHasLostPower() {
+        servers.forEach(host -> restartWithLevel(host, NEXT_LEVEL));
+        scenario.submitDeposit();
+        cluster.getRouters().forEach(Host::cutPowerSilently);
+        cluster.getRouters().forEach(router -> restartWithLevel(router, NEXT_LEVEL));
+
+        assertThat(requestUpgrade()).isEqualTo(new Done("The cluster is at format level " + NEXT_LEVEL));
+    }
+
+    @Test
     void refusesBesideAnIdleEarlierRouterThatFindsTheElectedCoordinatorLate() {
         servers.forEach(host -> restartWithLevel(host, NEXT_LEVEL));
         cluster.getRouters().forEach(router -> restartWithLevel(router, CURRENT_LEVEL));

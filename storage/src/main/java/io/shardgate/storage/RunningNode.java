@@ -290,6 +290,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case ControlMessage.DecisionNotice notice -> scrubber.logDecision(notice, roles.findServingPrimary());
             case ControlMessage.SplitRequest request ->
                 new SplitResponder(context, data, roles).handleRequest(sender, request);
+            case ControlMessage.ProbeOutdatedClients _ -> context.environment().probeOutdatedClients();
             case PoolNotice notice -> pools.handleNotice(notice);
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             default -> {}

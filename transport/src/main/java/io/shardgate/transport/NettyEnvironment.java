@@ -1,5 +1,6 @@
 package io.shardgate.transport;
 
+import io.shardgate.core.message.TimingMessage.ConnectionProbe;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -166,6 +167,17 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
             }
         }
         return commonLevel;
+    }
+
+    @Override
+    public void probeOutdatedClients() {
+        for (Channel channel : List.copyOf(acceptedChannels)) {
+            Integer remoteLevel = channel.attr(Handshake.REMOTE_FORMAT_LEVEL).get();
+            Connection connection = channel.pipeline().get(Connection.class);
+            if (remoteLevel != null && remoteLevel < getMaxFormatLevel() && connection != null) {
+                connection.sendMessage(new ConnectionProbe());
+            }
+        }
     }
 
     /** Sets the list in a coordinator's greeting. A change closes the accepted connections, so that each client receives it. */

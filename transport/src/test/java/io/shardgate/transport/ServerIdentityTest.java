@@ -1,5 +1,10 @@
 package io.shardgate.transport;
 
+import java.io.DataInputStream;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.TimingMessage.ConnectionProbe;
+import io.shardgate.core.message.MessageCodec;
+import io.netty.buffer.Unpooled;
 import static io.shardgate.transport.TestNode.NODE_ID;
 import static io.shardgate.transport.TestNode.createRequest;
 import static io.shardgate.transport.TestNode.takeElement;
@@ -101,6 +106,28 @@ class ServerIdentityTest {
                         Service.STORAGE,
                         router.getExpectedServer(new OutboundPeer.Target(Service.STORAGE, NODE_ID, "s0:1"))))
                 .isEqualTo(Status.ACCEPTED);
+    }
+
+    @Test
+    void probesTheConnectionOfAnEarlierRelease() throws Exception {
+        security = SecuritySettings.NONE;
+        TestNode server = createNode(NODE_ID, Service.STORAGE);
+        HostPort address = HostPort.parseAddress(server.startEchoServer());
+        ServerName expected = new ServerName(Service.STORAGE, NODE_ID, 0, List.of());
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write(Handshake.encodeGreeting(new Greeting(
+                            0, false, new byte[32], FormatLevels.MIN_RUNNING, FormatLevels.MAX_SUPPORTED - 1, expected, CoordinatorAddresses.NONE, "")));
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            input.skipNBytes(Integer.BYTES + Short.BYTES);
+            input.skipNBytes(input.readUnsignedShort());
+
+            server.environment.execute(server.environment::probeOutdatedClients);
+
+            assertThat(MessageCodec.readMessage(Unpooled.wrappedBuffer(input.readNBytes(input.readInt()))))
+                    .isEqualTo(new ConnectionProbe());
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.message.ControlMessage.ProbeOutdatedClients;
 import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -32,12 +33,16 @@ import org.slf4j.LoggerFactory;
 public final class FormatLevelManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(FormatLevelManager.class);
 
+    /** Above the transport's timeout for unacknowledged data, and a heartbeat's interval. */
+    private static final long PROBE_TIMEOUT_MILLIS = 4_500;
+
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Supplier<List<ElectionCandidate>> candidates;
     private final Map<Peer, Integer> maxLevelsByRouter = new HashMap<>();
     private int level;
     private int durableLevel;
+    private long probedAtMillis = CoordinatorContext.NEVER;
 
     public FormatLevelManager(
             CoordinatorContext context,
@@ -102,6 +107,9 @@ public final class FormatLevelManager {
         if (level < targetLevel) {
             List<String> missing = listMissingProcesses();
             if (!outdated.isEmpty()) {
+                if (streamSupportedLevels().allMatch(maxLevel -> maxLevel == targetLevel) && !probeOutdatedClients()) {
+                    return new Pending("checking whether " + outdated.getFirst() + " still run");
+                }
                 throw new AdminCommandException(
                         "formatLevel=" + targetLevel + " needs a later release on " + String.join(", ", outdated));
             } else if (!missing.isEmpty()) {
@@ -124,6 +132,16 @@ public final class FormatLevelManager {
         return new Done("The cluster is at format level " + level);
     }
 
+    /** An idle connection outlasts a host that has lost power. Returns true once the probes have had the time to close such connections. */
+    private boolean probeOutdatedClients() {
+        if (context.getMillis() - probedAtMillis > 2 * PROBE_TIMEOUT_MILLIS) {
+            probedAtMillis = context.getMillis();
+            context.probeOutdatedClients();
+            listRunningNodes().forEach(node -> node.sendMessage(new ProbeOutdatedClients()));
+        }
+        return context.getMillis() - probedAtMillis >= PROBE_TIMEOUT_MILLIS;
+    }
+
     private void raiseLevel(int newLevel, String reason) {
         LOGGER.info("raising formatLevel from {} to {}: {}", level, newLevel, reason);
         level = newLevel;
@@ -134,10 +152,16 @@ public final class FormatLevelManager {
 
     /** Includes the other processes, so that an outdated elected coordinator does not call its own level current. */
     private int findHighestSupportedLevel() {
-        return IntStream.concat(
+        return streamSupportedLevels().max().orElseThrow();
+    }
+
+    /** Returns the newest level of each coordinator and storage node. */
+    private IntStream streamSupportedLevels() {
+        return Stream.of(
+                        IntStream.of(context.getMaxFormatLevel()),
                         candidates.get().stream().mapToInt(ElectionCandidate::maxFormatLevel),
                         listRunningNodes().mapToInt(node -> node.getHeartbeat().maxFormatLevel()))
-                .reduce(context.getMaxFormatLevel(), Math::max);
+                .flatMapToInt(levels -> levels);
     }
 
     private List<String> listOutdatedProcesses() {

@@ -69,6 +69,10 @@ public final class CoordinatorContext {
         return environment.getCommonFormatLevel();
     }
 
+    public void probeOutdatedClients() {
+        environment.probeOutdatedClients();
+    }
+
     public long getWallClockMillis() {
         return environment.getWallClockMillis();
     }

@@ -335,6 +335,10 @@ public sealed interface ControlMessage extends Message {
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
 
+    /** Asks a storage node to send a {@link TimingMessage.ConnectionProbe} to each client of an earlier release. */
+    @Tag(809)
+    record ProbeOutdatedClients() implements ControlMessage {}
+
     /** Asks the primary of {@code term} to log {@code decision}, if the shard's dispute still has {@code changeIndex}. */
     @Tag(value = 450, level = ShardDispute.DECISION_FORMAT_LEVEL)
     record DecisionNotice(

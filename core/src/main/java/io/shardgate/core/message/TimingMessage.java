@@ -52,6 +52,10 @@ public sealed interface TimingMessage extends Message {
         }
     }
 
+    /** Every receiver ignores it. TCP closes the connection if the receiver's host has lost it, or acknowledges nothing. */
+    @Tag(808)
+    record ConnectionProbe() implements TimingMessage {}
+
     /** {@code routerTimeMillis} is the clock that a router puts in its writes, or 0 from a member. {@code stores} answers a floor. */
     @Tag(331)
     record PingReply(

@@ -93,6 +93,9 @@ public interface Environment {
         return getMaxFormatLevel();
     }
 
+    /** Writes to each connection that lowers {@link #getCommonFormatLevel}, which closes those of lost hosts within a few seconds. */
+    default void probeOutdatedClients() {}
+
     /** Returns the zone and region with which this process was started. */
     default Location getLocation() {
         return Location.UNKNOWN;

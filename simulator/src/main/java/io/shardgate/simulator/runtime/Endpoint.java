@@ -74,6 +74,13 @@ final class Endpoint implements Peer {
                 : OptionalInt.empty();
     }
 
+    /** Closes this end if the process of the other has ended, as a write would. */
+    void probeConnection() {
+        if (remote != null && remote.process.isStopped()) {
+            scheduleClose(2 * network.chooseLatencyNanos());
+        }
+    }
+
     Host getRemoteHost() {
         return remoteHost;
     }

@@ -100,6 +100,12 @@ public abstract class Host {
         stopProcess(context.random().nextLogUniform(100 * MILLISECOND, 3000 * MILLISECOND), null);
     }
 
+    /** Like {@link #cutPower}, but the other ends of its connections notice it only by a probe, or after the longest delay of TCP's keep-alive. */
+    public final void cutPowerSilently() {
+        handlePowerLoss();
+        stopProcess(600_000 * MILLISECOND, null);
+    }
+
     /** Sets what runs after each exit of a process, whatever its cause. */
     public final void setExitListener(Runnable exitListener) {
         this.exitListener = exitListener;

@@ -240,6 +240,13 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public void probeOutdatedClients() {
+        endpoints.stream()
+                .filter(endpoint -> endpoint.findClientFormatLevel().orElse(maxFormatLevel) < maxFormatLevel)
+                .forEach(Endpoint::probeConnection);
+    }
+
+    @Override
     public String getNodeId() {
         return host.getNodeId();
     }
