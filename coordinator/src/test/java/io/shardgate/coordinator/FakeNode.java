@@ -160,6 +160,7 @@ final class FakeNode extends RecordingPeer {
                 shardBaseIndex,
                 FormatLevels.MAX_SUPPORTED,
                 0,
+                0,
                 List.of()));
     }
 

@@ -118,7 +118,7 @@ final class StatusReporter {
                 includesShards && moves != null ? listShardReports(moves, shardBaseIndex) : null,
                 member.getDiskId(),
                 member.getJoinListVersion(),
-                member.getMinListVersion(),
+                member.getConfirmedMinListVersion(),
                 data.log().getLastTerm(),
                 roles.getExcludedPosition(),
                 role instanceof Primary primary && primary.needsNewTerm(),
@@ -139,6 +139,7 @@ final class StatusReporter {
                 shardBaseIndex,
                 context.environment().getCommonFormatLevel(),
                 member.getContinuity().getRetainedContinuityId(),
+                member.getEmptyDirectoryId(),
                 peerSilenceMillis);
     }
 

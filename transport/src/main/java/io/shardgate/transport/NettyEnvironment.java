@@ -1,6 +1,5 @@
 package io.shardgate.transport;
 
-import io.shardgate.core.message.TimingMessage.ConnectionProbe;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.TimingMessage.ConnectionProbe;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;

@@ -1,20 +1,20 @@
 package io.shardgate.transport;
 
-import java.io.DataInputStream;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.core.message.TimingMessage.ConnectionProbe;
-import io.shardgate.core.message.MessageCodec;
-import io.netty.buffer.Unpooled;
 import static io.shardgate.transport.TestNode.NODE_ID;
 import static io.shardgate.transport.TestNode.createRequest;
 import static io.shardgate.transport.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MessageCodec;
+import io.shardgate.core.message.TimingMessage.ConnectionProbe;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.Handshake.Status;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
+import java.io.DataInputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -118,7 +118,14 @@ class ServerIdentityTest {
             socket.setSoTimeout(30_000);
             socket.getOutputStream()
                     .write(Handshake.encodeGreeting(new Greeting(
-                            0, false, new byte[32], FormatLevels.MIN_RUNNING, FormatLevels.MAX_SUPPORTED - 1, expected, CoordinatorAddresses.NONE, "")));
+                            0,
+                            false,
+                            new byte[32],
+                            FormatLevels.MIN_RUNNING,
+                            FormatLevels.MAX_SUPPORTED - 1,
+                            expected,
+                            CoordinatorAddresses.NONE,
+                            "")));
             DataInputStream input = new DataInputStream(socket.getInputStream());
             input.skipNBytes(Integer.BYTES + Short.BYTES);
             input.skipNBytes(input.readUnsignedShort());

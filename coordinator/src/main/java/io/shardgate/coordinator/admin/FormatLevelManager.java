@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.core.message.ControlMessage.ProbeOutdatedClients;
 import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -13,6 +12,7 @@ import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.FormatNotice;
+import io.shardgate.core.message.ControlMessage.ProbeOutdatedClients;
 import io.shardgate.core.runtime.Peer;
 import java.util.ArrayList;
 import java.util.HashMap;
