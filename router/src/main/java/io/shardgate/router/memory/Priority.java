@@ -4,6 +4,8 @@ package io.shardgate.router.memory;
 public enum Priority {
     /** Input that could also wait in the socket. */
     READ_AHEAD(8),
+    /** Input that must be read before a command may run. It waits like {@link #REQUIRED}, but leaves a part of the pool for running it. */
+    REQUIRED_INPUT(10),
     /** A command whose connection has earlier commands or replies in progress, and tries again after those. */
     PIPELINED(11),
     /**
@@ -11,9 +13,11 @@ public enum Priority {
      * required credit.
      */
     RESERVE(13),
+    /** The part of a {@link #PIPELINED} command's reply that exceeds its prediction, and can be requested again. */
+    ARRIVING_REPLY(12),
     /** The only way for a connection to progress. Such a reservation waits in the pool, and is always granted in the end. */
     REQUIRED(12),
-    /** A reply that is already arriving, or the input of a client that reads only after it has written its whole pipeline. */
+    /** The input of a client that reads only after it has written its whole pipeline. */
     ARRIVING(14),
     /** A {@code CALL}, which cannot wait. A connection gets at most three times what remains free, so none takes all. */
     CALL(16),
@@ -24,6 +28,11 @@ public enum Priority {
 
     Priority(int poolSixteenths) {
         this.poolSixteenths = poolSixteenths;
+    }
+
+    /** Returns whether a failed reservation waits in the pool. */
+    boolean isRequired() {
+        return this == REQUIRED || this == REQUIRED_INPUT;
     }
 
     /** Returns whether the failure of a reservation costs only time. */
