@@ -27,7 +27,7 @@ class FollowerLagTest {
     @CsvSource({"5, 0, 0, applying", "0, 5, 0, receiving", "0, 0, 6, syncing"})
     void lagMakesTheOtherMembersIndispensable(int applySeconds, int receiveSeconds, int syncSeconds, String step) {
         slowFollower.injectLag(applySeconds * SECOND, receiveSeconds * SECOND, syncSeconds * SECOND);
-        runWrites(5_200);
+        runWrites(5_000);
 
         String problem = slowFollower.getNodeId() + " is 5 s behind in " + step + " the log";
         assertStopIsRefused(fastFollower, problem);
