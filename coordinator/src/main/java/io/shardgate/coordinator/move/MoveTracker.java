@@ -326,7 +326,7 @@ public final class MoveTracker {
         if (shard.getActivatedGeneration() > plan.generation()) {
             source.sendToPrimary(new ActivationNotice(plan.getIdentity()));
         } else {
-            relayHandoff(new HandoffNotice(plan.getIdentity(), report.sequence(), List.of()));
+            relayHandoff(new HandoffNotice(plan.getIdentity(), report.sequence(), List.of(), report.restartSequence()));
         }
     }
 

@@ -39,6 +39,10 @@ public final class FormatLevels {
 
     /** The first level at which every term that may replace entries skips their sequences. */
     public static final int UNIQUE_SEQUENCES = 4;
+
+    /** The first level at which a target skips the sequences of the writes that may follow a handoff, and that it has not received. */
+    public static final int UNIQUE_HANDOFF_SEQUENCES = 5;
+
     /** The first level with key locks, intents and decisions. */
     public static final int TRANSACTIONS = 4;
 

@@ -394,6 +394,7 @@ public sealed interface ControlMessage extends Message {
      * @param scannedKeyCount the keys that {@code SCAN} has returned; cumulative like {@code readCount}
      * @param lostRanges the sequences that forced recoveries have skipped, oldest first
      * @param isTrimPending {@code sizeBytes} may include rows of the shard's sibling
+     * @param restartSequence that of the shard's {@link MoveMessage.HandoffNotice}
      */
     record ShardReport(
             @Tag(1) ShardRoute route,
@@ -407,7 +408,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(9) @Nullable MoveProgress move,
             @Tag(10) long scannedKeyCount,
             @Tag(11) List<SequenceRange> lostRanges,
-            @Tag(20) boolean isTrimPending) {
+            @Tag(20) boolean isTrimPending,
+@Tag(760) long restartSequence) {
         public ShardReport(
                 ShardRoute route,
                 boolean isServed,
@@ -432,7 +434,7 @@ public sealed interface ControlMessage extends Message {
                     move,
                     scannedKeyCount,
                     lostRanges,
-                    false);
+                    false, 0);
         }
 
         public ShardReport withLostRanges(List<SequenceRange> ranges) {
@@ -448,7 +450,7 @@ public sealed interface ControlMessage extends Message {
                     move,
                     scannedKeyCount,
                     ranges,
-                    isTrimPending);
+                    isTrimPending, restartSequence);
         }
     }
 }

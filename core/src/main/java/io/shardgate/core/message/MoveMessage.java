@@ -165,12 +165,18 @@ public sealed interface MoveMessage extends Message {
      * Source primary or coordinator to the target: the handoff has committed.
      *
      * @param finalWrites end at {@code sequence}, and may be uncommitted on the source; the coordinator's notice has none
+     * @param restartSequence if not 0, an earlier term of the source may have logged further writes, so the target skips to this clock sequence
      */
     @Tag(47)
     record HandoffNotice(
             @Tag(15) MoveIdentity move,
             @Tag(3) long sequence,
-            @Tag(4) List<byte[]> finalWrites) implements MoveMessage {}
+            @Tag(4) List<byte[]> finalWrites,
+            @Tag(760) long restartSequence) implements MoveMessage {
+        public HandoffNotice(MoveIdentity move, long sequence, List<byte[]> finalWrites) {
+            this(move, sequence, finalWrites, 0);
+        }
+    }
 
     /** Source primary to the target: the move has ended, and no handoff of it awaits activation. During a forced recovery of the source, the coordinator sends it. */
     @Tag(48)

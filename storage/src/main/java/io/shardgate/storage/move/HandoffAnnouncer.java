@@ -77,6 +77,6 @@ final class HandoffAnnouncer {
                 finalWrites.add(payload);
             }
         }
-        return new HandoffNotice(plan.getIdentity(), shard.getFinalSequence(), finalWrites);
+        return new HandoffNotice(plan.getIdentity(), shard.getFinalSequence(), finalWrites, shard.getRestartSequence());
     }
 }

@@ -16,6 +16,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.MoveInAbort;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
@@ -154,6 +155,7 @@ final class IncomingMove {
             steps.transitionTo(Step.ACTIVATING, "the handoff has committed, and its last write is logged");
             context.requests().retryHeldCalls();
             context.primary().appendControlEntry(new Activate(plan.shardId(), plan.moveId()));
+            RestartSkips.appendSkipAfterActivation(context.primary(), shard, notice.restartSequence());
         }
     }
 

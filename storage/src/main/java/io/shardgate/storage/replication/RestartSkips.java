@@ -21,16 +21,27 @@ public final class RestartSkips {
         }
         ShardReplica replica = shard.getReplica();
         if (shard.recordSkipTerm(primary.getRoute().term())) {
-            long lastSequence = replica.getAppendedSequence();
-            byte[] payload = ShardWrite.encodeRestartSkip(
-                    shard.getShardId(),
-                    lastSequence,
-                    ClockSequences.computeNextSequence(lastSequence + 2, restartSequence));
-            replica.appendWrite(ShardWrite.decodePayload(payload), primary.appendEntry(payload));
+            appendSkip(primary, shard, restartSequence);
         }
         // A write executes before the skip commits, and its watches must fail already.
         List<SequenceRange> ranges = new ArrayList<>(shard.getLostRanges());
         ranges.add(SequenceRange.createRestartRange(shard.getSequence(), replica.getAppendedSequence()));
         replica.setLostHistory(new LostRanges(ranges));
+    }
+
+    /** Logs the skip that was due in the source of a move, if any. A later term that lacks this entry skips by itself. */
+    public static void appendSkipAfterActivation(Primary primary, ShardState shard, long sourceRestartSequence) {
+        if (sourceRestartSequence != 0) {
+            shard.recordSkipTerm(primary.getRoute().term());
+            appendSkip(primary, shard, Math.max(sourceRestartSequence, shard.getRestartSequence()));
+        }
+    }
+
+    private static void appendSkip(Primary primary, ShardState shard, long restartSequence) {
+        ShardReplica replica = shard.getReplica();
+        long lastSequence = replica.getAppendedSequence();
+        byte[] payload = ShardWrite.encodeRestartSkip(
+                shard.getShardId(), lastSequence, ClockSequences.computeNextSequence(lastSequence + 2, restartSequence));
+        replica.appendWrite(ShardWrite.decodePayload(payload), primary.appendEntry(payload));
     }
 }

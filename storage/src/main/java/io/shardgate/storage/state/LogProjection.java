@@ -25,14 +25,14 @@ public final class LogProjection {
     private final TreeMap<Integer, ShardState> shardsById = new TreeMap<>();
     private final Map<StoreId, MovedStore> movedStoresById = new HashMap<>();
     private final Map<Integer, Long> uniqueSequencesByShardId = new HashMap<>();
-    private final boolean hasUniqueSequences;
+    private final int formatLevel;
     private PoolCatalog pools;
     private long index;
     private long recoveryTerm;
 
     public LogProjection(MemberData data) {
         groupId = data.member().getGroupId();
-        hasUniqueSequences = data.state().getFormatLevel() >= FormatLevels.UNIQUE_SEQUENCES;
+        formatLevel = data.state().getFormatLevel();
         pools = data.state().getPools();
         index = data.state().getCommitIndex();
         recoveryTerm = data.state().getRecoveryTerm();
@@ -82,8 +82,10 @@ public final class LogProjection {
         if (ShardWrite.isWrite(payload)) {
             ShardState shard = requireNonNull(shardsById.get(ShardWrite.readShardId(payload)));
             ShardTransitions.applyWrite(shard, payload, index);
-            // A target that activates without the uncommitted writes after a handoff reuses their sequences.
-            if (hasUniqueSequences && shard.phase != ShardPhase.HANDED_OFF) {
+            int minFormatLevel = shard.phase == ShardPhase.HANDED_OFF
+                    ? FormatLevels.UNIQUE_HANDOFF_SEQUENCES
+                    : FormatLevels.UNIQUE_SEQUENCES;
+            if (formatLevel >= minFormatLevel) {
                 uniqueSequencesByShardId.put(shard.getShardId(), shard.sequence);
             }
             return;
