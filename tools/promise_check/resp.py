@@ -142,6 +142,9 @@ class MultiplexedConnection:
                     # A router repeats this push every 250 ms while a call arrives slowly.
                     case ["pools", list()] if "POOLS" in self.options:
                         pass
+                    # These sessions evict no entry, so they need no summary.
+                    case ["start", int()] if "ENTRIES" in self.options:
+                        pass
                     case ["shard", int(shard_id)] if "SPLITS" in self.options:
                         self.child_ids.update(list_path(shard_id)[1:])
                     case ["participants", [call_id, *numbers]] if (
@@ -228,6 +231,8 @@ class Router:
             for session_options in LEGACY_OPTIONS if is_legacy else SESSION_OPTIONS:
                 options = [*common_options, *session_options]
                 (reply,) = await connection.execute_pipeline([["MULTIPLEX", *options]])
+                if isinstance(reply, list) and reply[0] == "start" and "ENTRIES" in options:
+                    reply = await asyncio.wait_for(read_reply(connection.reader), REPLY_TIMEOUT_SECONDS)
                 if not isinstance(reply, ErrorReply):
                     return MultiplexedConnection(connection, options, self.child_ids)
                 error_reply = reply

@@ -11,7 +11,7 @@ import {
 import { findSuggestedTime, generateRequestId, type RequestIdClock } from "./request-ids.js";
 import { encodeBulkStrings, type Reply } from "./resp.js";
 import type { SessionEntries } from "./session-entries.js";
-import { NO_SEQUENCE, widenIfExact } from "./token.js";
+import { NO_SEQUENCE, SUMMARY_ID, widenIfExact } from "./token.js";
 import { NO_SHARD, type Topology } from "./topology.js";
 
 const MAX_REPLACEMENT_COUNT = 3;
@@ -37,9 +37,11 @@ export class Call {
 
   private readonly shardId: number;
   private readonly sequence: bigint;
-  /** The session's entries for the participants of a transaction, by shard ID. */
+  /** The session's entries for the participants of a transaction, and its default entry, by shard ID. */
   private readonly participantEntries: Map<number, bigint> | undefined;
   private hasSentParticipantEntries = false;
+  private readonly defaultEntry: bigint;
+  private readonly startSummary: bigint;
   private readonly isFresh: boolean;
   private readonly invalidationCount: number;
   private requestId = "";
@@ -58,7 +60,13 @@ export class Call {
     this.shardId = this.findShardId(command.hashTag);
     this.invalidationCount = entries.beginCall();
     this.sequence = entries.getSequence(this.shardId);
-    this.participantEntries = command.participantTags.length > 0 ? this.findParticipantEntries() : undefined;
+    const participantIds = command.participantTags.map((hashTag) => this.findShardId(hashTag));
+    this.participantEntries = participantIds.length > 0 ? this.findParticipantEntries(participantIds) : undefined;
+    this.defaultEntry = entries.getDefaultEntry(this.shardId === NO_SHARD || participantIds.includes(NO_SHARD));
+    if (this.defaultEntry !== NO_SEQUENCE) {
+      this.participantEntries = new Map(this.participantEntries).set(SUMMARY_ID, this.defaultEntry);
+    }
+    this.startSummary = context.topology.startSummary;
     this.isFresh = command.isFresh || (this.sequence !== NO_SEQUENCE && !entries.hasOwnEntry(this.shardId));
     if (command.isWrite) {
       this.requestId = command.requestId ?? generateRequestId(context.requestIdClock.getTimeMillis(this.shardId));
@@ -137,9 +145,9 @@ export class Call {
     return this.context.topology.findShardId(hashTag, this.entries.importedSplitIds);
   }
 
-  private findParticipantEntries(): Map<number, bigint> {
+  private findParticipantEntries(shardIds: number[]): Map<number, bigint> {
     return new Map(
-      [...new Set(this.command.participantTags.map((hashTag) => this.findShardId(hashTag)))]
+      [...new Set(shardIds)]
         .filter((shardId) => this.entries.getSequence(shardId) !== NO_SEQUENCE)
         .slice(0, MAX_PARTICIPANT_COUNT)
         .map((shardId) => [shardId, this.entries.getSequence(shardId)]),
@@ -177,10 +185,12 @@ export class Call {
     const sequence = dropsOtherEntries ? -3n - encodedSequence : encodedSequence;
     if (sequence !== NO_SEQUENCE) this.entries.raiseEntry(shardId, sequence, this.sequence, this.invalidationCount);
     else if (hasRevealedState) this.entries.foldEntry(shardId);
+    if (encodedSequence !== NO_SEQUENCE) this.entries.recordReply(shardId, this.startSummary, this.defaultEntry);
     if (!dropsOtherEntries) return;
     const sentEntries = this.hasSentParticipantEntries ? this.participantEntries : undefined;
     for (const [participantId, participantSequence] of this.participants ?? []) {
-      this.entries.addParticipant(participantId, participantSequence, sentEntries?.get(participantId));
+      if (participantId === SUMMARY_ID) this.entries.addSummary(participantSequence, shardId);
+      else this.entries.addParticipant(participantId, participantSequence, sentEntries?.get(participantId));
     }
     this.entries.invalidateOtherEntries(shardId);
   }

@@ -181,6 +181,7 @@ export class Connection {
     if (push.length === 2) {
       const pushName = decodeText(push[0]);
       if (pushName === "shard") this.listener.topology.addShard(decodeInteger(push[1]));
+      else if (pushName === "start") this.listener.topology.raiseStartSummary(decodeBigInt(push[1]));
       else if (pushName === "participants") this.handleParticipants(decodeArray(push[1]).map(decodeText));
       else this.listener.topology.readPools(push[1]);
       return;

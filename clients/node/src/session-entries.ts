@@ -1,4 +1,16 @@
-import { foldSequence, isExact, maySpanRecovery, NO_SEQUENCE, unfoldSequence } from "./token.js";
+import {
+  foldSequence,
+  hasEvicted,
+  INITIAL_SUMMARY,
+  isExact,
+  markEviction,
+  maySpanRecovery,
+  mergeSummaries,
+  NO_SEQUENCE,
+  SUMMARY_ID,
+  UNKNOWN_SHARDS_SUMMARY,
+  unfoldSequence,
+} from "./token.js";
 import { getParentId, listAncestorIds, NO_SHARD } from "./topology.js";
 
 const MAX_IDLE_ENTRY_COUNT = 64;
@@ -20,6 +32,7 @@ function createOpenEndedEntry(sequence: bigint): Entry {
  * A valid entry covers everything that the session has seen of its shard. A missing or invalid entry makes a read fresh.
  * A late reply could restore an older sequence, so entries are evicted only while no call is in flight, and an invalid
  * entry becomes valid only through a call that began after the invalidation. A child inherits its nearest ancestor's entry.
+ * The summary stands for the evicted entries.
  */
 export class SessionEntries {
   /** Least recently raised first. */
@@ -28,20 +41,18 @@ export class SessionEntries {
   private invalidationCount = 0;
   /** The invalidationCount after the last invalidateOtherEntries, which also covers the entries that were missing. */
   private lastDropCount = 0;
+  /** NO_SEQUENCE until the first reply with a sequence. */
+  private summary: bigint;
 
   /** The splits that the imported token shows. They apply to no other session, because a token may be forged. */
   readonly importedSplitIds = new Set<number>();
 
   constructor(sequences = new Map<number, bigint>()) {
     for (const [shardId, encodedSequence] of sequences) {
-      let sequence = unfoldSequence(encodedSequence);
+      if (shardId === SUMMARY_ID) continue;
+      const sequence = unfoldSequence(encodedSequence);
       const isFolded = sequence !== encodedSequence;
-      for (const ancestorId of listAncestorIds(shardId)) {
-        this.importedSplitIds.add(ancestorId);
-        // An unfolded entry supersedes its folded ancestors, and is at least as high as the others.
-        const inherited = sequences.get(ancestorId) ?? NO_SEQUENCE;
-        if (!isFolded && inherited > sequence && foldSequence(inherited) !== inherited) sequence = inherited;
-      }
+      for (const ancestorId of listAncestorIds(shardId)) this.importedSplitIds.add(ancestorId);
       this.entries.set(shardId, {
         sequence,
         isValid: !isFolded,
@@ -49,6 +60,8 @@ export class SessionEntries {
         isOpenEnded: isFolded && !isExact(encodedSequence),
       });
     }
+    const summary = sequences.get(SUMMARY_ID) ?? INITIAL_SUMMARY;
+    this.summary = this.entries.size > 0 || hasEvicted(summary) ? summary : NO_SEQUENCE;
   }
 
   /** Returns the value to pass to raiseEntry with the call's reply. */
@@ -60,11 +73,36 @@ export class SessionEntries {
   endCall(): void {
     if (--this.inFlightCount > 0 || this.entries.size <= MAX_IDLE_ENTRY_COUNT) return;
     for (const shardId of [...this.entries.keys()].slice(0, -MAX_IDLE_ENTRY_COUNT)) {
+      if (this.entries.get(shardId)?.sequence !== NO_SEQUENCE) this.summary = markEviction(this.getSummary());
       this.entries.delete(shardId);
       for (const ancestorId of listAncestorIds(shardId)) {
         const ancestor = this.entries.get(ancestorId);
         if (ancestor) this.entries.set(ancestorId, createOpenEndedEntry(ancestor.sequence));
       }
+    }
+  }
+
+  /** Returns what a call sends for the shards without an entry, and for those of an unknown pool. */
+  getDefaultEntry(hasUnknownPool: boolean): bigint {
+    const isNeeded = hasEvicted(this.summary) || (hasUnknownPool && this.summary !== NO_SEQUENCE);
+    return isNeeded ? markEviction(this.summary) : NO_SEQUENCE;
+  }
+
+  /** Follows the update of the entry for a call that has begun at `startSummary`. */
+  recordReply(shardId: number, startSummary: bigint, sentDefaultEntry: bigint): void {
+    if (this.summary === UNKNOWN_SHARDS_SUMMARY && sentDefaultEntry !== this.summary) {
+      // The new entry would replace a default entry that the shard has not seen.
+      this.setOpenEndedEntry(shardId, 0n);
+    }
+    this.addSummary(startSummary, shardId);
+  }
+
+  /** Adds the summary of a reply from `shardId`. */
+  addSummary(summary: bigint, shardId: number): void {
+    this.summary = this.summary === NO_SEQUENCE ? summary : mergeSummaries(this.summary, summary);
+    if (summary !== UNKNOWN_SHARDS_SUMMARY) return;
+    for (const otherId of this.entries.keys()) {
+      if (otherId !== shardId) this.entries.set(otherId, createOpenEndedEntry(0n));
     }
   }
 
@@ -133,6 +171,7 @@ export class SessionEntries {
   }
 
   invalidateAllEntries(): void {
+    this.summary = NO_SEQUENCE;
     for (const shardId of this.entries.keys()) {
       this.entries.set(shardId, { sequence: NO_SEQUENCE, isValid: false, isFolded: false });
     }
@@ -140,7 +179,12 @@ export class SessionEntries {
   }
 
   exportSequences(): Map<number, bigint> {
-    return new Map([...this.entries.keys()].map((shardId) => [shardId, this.getSequence(shardId)]));
+    const sequences = new Map([...this.entries.keys()].map((shardId) => [shardId, this.getSequence(shardId)]));
+    return sequences.set(SUMMARY_ID, this.getSummary());
+  }
+
+  private getSummary(): bigint {
+    return this.summary === NO_SEQUENCE ? INITIAL_SUMMARY : this.summary;
   }
 
   private setOpenEndedEntry(shardId: number, maxSequence: bigint): void {

@@ -1,5 +1,6 @@
 // A token is base64url of: format version (1 byte), cluster ID (8), two varints for each entry, CRC32C (4).
-// An exact entry is written as an open-ended one whose shard ID has a redundant last byte.
+// An exact entry is written as an open-ended one whose shard ID has a redundant last byte. The shard ID of an unfolded
+// entry has that byte too. Without it, the entry is from an earlier client, and is read as an exact one.
 import { NotAppliedError } from "./errors.js";
 import { listAncestorIds, SHARD_ID_LIMIT } from "./topology.js";
 
@@ -37,11 +38,39 @@ export function maySpanRecovery(first: bigint, second: bigint): boolean {
   return first - second >= MIN_RECOVERY_GAP || second - first >= MIN_RECOVERY_GAP;
 }
 
+/**
+ * The shard ID of a session's summary: a time before which no forced recovery has lost a write of the session. From the first
+ * eviction on, it has EVICTION_PREFIX, and stands for each missing entry.
+ */
+export const SUMMARY_ID = SHARD_ID_LIMIT - 1;
+const EVICTION_PREFIX = 0x50n << 56n;
+
+/** A token omits this summary. */
+export const INITIAL_SUMMARY = 1n;
+
+/** The summary of a session that has seen a write of unknown time in an unknown shard. */
+export const UNKNOWN_SHARDS_SUMMARY = EVICTION_PREFIX;
+
+export function hasEvicted(summary: bigint): boolean {
+  return summary >= EVICTION_PREFIX;
+}
+
+export function markEviction(summary: bigint): bigint {
+  return EVICTION_PREFIX + BigInt.asUintN(56, summary);
+}
+
+export function mergeSummaries(first: bigint, second: bigint): bigint {
+  if (first === second) return first;
+  const earlier = markEviction(first) < markEviction(second) ? first : second;
+  return hasEvicted(first) || hasEvicted(second) ? markEviction(earlier) : earlier;
+}
+
 const FORMAT_VERSION = 1;
 const MAX_TEXT_LENGTH = 512;
 const HEADER_BYTES = 9;
 const CHECKSUM_BYTES = 4;
-const MAX_ENTRY_BYTES = (MAX_TEXT_LENGTH / 4) * 3 - HEADER_BYTES - CHECKSUM_BYTES;
+const MAX_SUMMARY_BYTES = 14;
+const MAX_ENTRY_BYTES = (MAX_TEXT_LENGTH / 4) * 3 - HEADER_BYTES - MAX_SUMMARY_BYTES - CHECKSUM_BYTES;
 
 /** Keeps the last `sequences` that fit. A shard that is omitted or has NO_SEQUENCE also removes its ancestors. */
 export function encodeToken(clusterId: bigint, sequences: Map<number, bigint>): string {
@@ -49,13 +78,17 @@ export function encodeToken(clusterId: bigint, sequences: Map<number, bigint>): 
   const omittedIds: number[] = [];
   let byteCount = 0;
   for (const [shardId, sequence] of [...sequences].reverse()) {
+    if (shardId === SUMMARY_ID) continue;
     const bytes = sequence === NO_SEQUENCE ? [] : encodeEntry(shardId, sequence);
     byteCount += bytes.length;
     if (bytes.length > 0 && byteCount <= MAX_ENTRY_BYTES) encodedEntries.set(shardId, bytes);
     else omittedIds.push(shardId);
   }
   for (const ancestorId of omittedIds.flatMap(listAncestorIds)) encodedEntries.delete(ancestorId);
-  const entryBytes = [...encodedEntries.values()].reverse().flat();
+  let summary = sequences.get(SUMMARY_ID) ?? INITIAL_SUMMARY;
+  if (byteCount > MAX_ENTRY_BYTES) summary = markEviction(summary);
+  const summaryBytes = summary === INITIAL_SUMMARY ? [] : [BigInt(SUMMARY_ID), summary].flatMap(encodeVarint);
+  const entryBytes = [...summaryBytes, ...[...encodedEntries.values()].reverse().flat()];
   const token = Buffer.alloc(HEADER_BYTES + entryBytes.length + CHECKSUM_BYTES);
   token.writeUInt8(FORMAT_VERSION);
   token.writeBigInt64BE(clusterId, 1);
@@ -64,7 +97,7 @@ export function encodeToken(clusterId: bigint, sequences: Map<number, bigint>): 
   return token.toString("base64url");
 }
 
-/** Returns the sequence of each shard, oldest first. */
+/** Returns the summary, if any, and the sequence of each shard, oldest first. */
 export function parseToken(clusterId: bigint, text: string): Map<number, bigint> {
   const sequences = new Map<number, bigint>();
   if (text === "NEW") return sequences;
@@ -86,14 +119,26 @@ export function parseToken(clusterId: bigint, text: string): Map<number, bigint>
       if (byte < 0x80) return value;
     }
   };
+  const writtenSequences = new Map<number, bigint>();
+  const paddedIds = new Set<number>();
   while (offset < end) {
     const entryOffset = offset;
     const shardId = readVarint();
-    const isPadded = offset > entryOffset + 1 && token[offset - 1] === 0;
+    if (offset > entryOffset + 1 && token[offset - 1] === 0) paddedIds.add(Number(shardId));
     requireToken(shardId < SHARD_ID_LIMIT, `has invalid shardId=${shardId}`);
-    const sequence = readVarint();
-    const value = unfoldSequence(sequence);
-    sequences.set(Number(shardId), isPadded && value !== sequence ? foldSequence(value, false) : sequence);
+    writtenSequences.set(Number(shardId), readVarint());
+  }
+  for (const [shardId, sequence] of writtenSequences) {
+    const isFolded = sequence >= EVICTION_PREFIX;
+    if (shardId === SUMMARY_ID || (isFolded && !paddedIds.has(shardId))) {
+      sequences.set(shardId, sequence);
+      continue;
+    }
+    // The entry supersedes its folded ancestors, and is at least as high as the others.
+    const value = listAncestorIds(shardId)
+      .map((ancestorId) => writtenSequences.get(ancestorId) ?? NO_SEQUENCE)
+      .reduce((max, entry) => (entry > max && entry < EVICTION_PREFIX ? entry : max), unfoldSequence(sequence));
+    sequences.set(shardId, paddedIds.has(shardId) === isFolded ? foldSequence(value, false) : value);
   }
   return sequences;
 }
@@ -104,7 +149,8 @@ function requireToken(isValid: boolean, reason: string): void {
 
 function encodeEntry(shardId: number, sequence: bigint): number[] {
   const idBytes = encodeVarint(BigInt(shardId));
-  const paddedBytes = isExact(sequence) ? [...idBytes.map((byte) => byte | 0x80), 0] : idBytes;
+  const paddedBytes =
+    isExact(sequence) || sequence < EVICTION_PREFIX ? [...idBytes.map((byte) => byte | 0x80), 0] : idBytes;
   return [...paddedBytes, ...encodeVarint(widenIfExact(sequence))];
 }
 

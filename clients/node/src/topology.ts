@@ -40,6 +40,8 @@ export function listAncestorIds(shardId: number): number[] {
 /** The cluster that the first router named. Pools and splits are only added, so it can be incomplete but never wrong. */
 export class Topology {
   clusterId = 0n;
+  /** The summary of a session that begins now. */
+  startSummary = 1n;
   private hasPools = false;
   private rootCount = 0;
   private readonly pools = new Map<string, { firstShardId: number; shardCount: number }>();
@@ -62,6 +64,10 @@ export class Topology {
     for (const [name, shardCount] of decodeArray(namedPools).map(decodeArray)) {
       this.addPool(decodeText(name), decodeInteger(shardCount));
     }
+  }
+
+  raiseStartSummary(summary: bigint): void {
+    if (summary > this.startSummary) this.startSummary = summary;
   }
 
   addShard(shardId: number): void {

@@ -57,6 +57,7 @@ async function runScenario(context: TestContext, lines: string[]): Promise<void>
     else if (action === "fragment") router.sendText(`>4\r\n${envelope}:${second}\r\n$${third.length}\r\n${third}\r\n`);
     else if (action === "push") router.sendText(name);
     else if (action === "disconnect") router.disconnectClient();
+    else if (action === "import") session = client.resumeSession(name);
     else if (action === "resume")
       session = client.resumeSession(encodeToken(CLUSTER_ID_WITH_POOLS, parseEntries(line)));
     else if (action === "entries") {

@@ -15,7 +15,7 @@ from ._errors import (
 )
 from ._request_ids import RequestIdClock, find_suggested_time, generate_request_id
 from ._session_entries import SessionEntries
-from ._token import NO_SEQUENCE, widen_if_exact
+from ._token import NO_SEQUENCE, SUMMARY_ID, widen_if_exact
 from ._topology import NO_SHARD, Topology
 
 _MAX_REPLACEMENT_COUNT = 3
@@ -64,8 +64,13 @@ class Call:
         self._shard_id = shard_id = self._find_shard_id(command.hash_tag)
         self._invalidation_count = entries.begin_call()
         self._sequence = entries.get_sequence(shard_id)
-        # The session's entries for the participants of a transaction, by shard ID.
-        self._participant_entries = self._find_participant_entries() if command.participant_tags else {}
+        # The session's entries for the participants of a transaction, and its default entry, by shard ID.
+        participant_ids = [self._find_shard_id(hash_tag) for hash_tag in command.participant_tags]
+        self._participant_entries = self._find_participant_entries(participant_ids) if participant_ids else {}
+        self._default_entry = entries.get_default_entry(shard_id == NO_SHARD or NO_SHARD in participant_ids)
+        if self._default_entry != NO_SEQUENCE:
+            self._participant_entries[SUMMARY_ID] = self._default_entry
+        self._start_summary = context.topology.start_summary
         self._has_sent_participant_entries = False
         self._is_fresh = command.is_fresh or (self._sequence != NO_SEQUENCE and not entries.has_own_entry(shard_id))
         self._request_id = ""
@@ -122,8 +127,7 @@ class Call:
     def _find_shard_id(self, hash_tag: bytes) -> int:
         return self._context.topology.find_shard_id(hash_tag, self._entries.imported_split_ids)
 
-    def _find_participant_entries(self) -> dict[int, int]:
-        shard_ids = map(self._find_shard_id, self._command.participant_tags)
+    def _find_participant_entries(self, shard_ids: list[int]) -> dict[int, int]:
         sequences = {shard_id: self._entries.get_sequence(shard_id) for shard_id in shard_ids}
         entries = [(shard_id, sequence) for shard_id, sequence in sequences.items() if sequence != NO_SEQUENCE]
         return dict(entries[:_MAX_PARTICIPANT_COUNT])
@@ -168,8 +172,13 @@ class Call:
             self._entries.raise_entry(shard_id, sequence, self._sequence, self._invalidation_count)
         elif has_revealed_state:
             self._entries.fold_entry(shard_id)
+        if encoded_sequence != NO_SEQUENCE:
+            self._entries.record_reply(shard_id, self._start_summary, self._default_entry)
         if drops_other_entries:
             sent_entries = self._participant_entries if self._has_sent_participant_entries else {}
-            for participant_id, participant_sequence in self._participants:
-                self._entries.add_participant(participant_id, participant_sequence, sent_entries.get(participant_id))
+            for participant_id, entry in self._participants:
+                if participant_id == SUMMARY_ID:
+                    self._entries.add_summary(entry, shard_id)
+                else:
+                    self._entries.add_participant(participant_id, entry, sent_entries.get(participant_id))
             self._entries.invalidate_other_entries(shard_id)

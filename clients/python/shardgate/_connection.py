@@ -188,6 +188,8 @@ class Connection(asyncio.Protocol):
             self._listener.topology.add_shard(push[1])
         elif push[0] == b"pools":
             self._listener.topology.read_pools(push[1])
+        elif push[0] == b"start":
+            self._listener.topology.start_summary = max(self._listener.topology.start_summary, push[1])
         elif push[0] == b"participants":
             call_id, *entries = map(int, push[1])
             for shard_id, sequence in zip(entries[::2], entries[1::2], strict=True):

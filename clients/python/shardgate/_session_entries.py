@@ -1,6 +1,18 @@
 from dataclasses import dataclass
 
-from ._token import MIN_RECOVERY_GAP, NO_SEQUENCE, fold_sequence, is_exact, unfold_sequence
+from ._token import (
+    INITIAL_SUMMARY,
+    MIN_RECOVERY_GAP,
+    NO_SEQUENCE,
+    SUMMARY_ID,
+    UNKNOWN_SHARDS_SUMMARY,
+    fold_sequence,
+    has_evicted,
+    is_exact,
+    mark_eviction,
+    merge_summaries,
+    unfold_sequence,
+)
 from ._topology import list_ancestor_ids
 
 _MAX_IDLE_ENTRY_COUNT = 64
@@ -25,7 +37,7 @@ class SessionEntries:
 
     A missing or invalid entry makes a read fresh. A late reply could restore an older sequence, so entries are evicted
     only while no call is in flight, and an invalid entry becomes valid only through a call that began after the
-    invalidation. A child inherits its nearest ancestor's entry.
+    invalidation. A child inherits its nearest ancestor's entry. The summary stands for the evicted entries.
     """
 
     def __init__(self, sequences: dict[int, int]) -> None:
@@ -38,16 +50,16 @@ class SessionEntries:
         # The splits that the imported token shows. They apply to no other session, because a token may be forged.
         self.imported_split_ids: set[int] = set()
         for shard_id, encoded_sequence in sequences.items():
+            if shard_id == SUMMARY_ID:
+                continue
             sequence = unfold_sequence(encoded_sequence)
             is_folded = sequence != encoded_sequence
-            for ancestor_id in list_ancestor_ids(shard_id):
-                self.imported_split_ids.add(ancestor_id)
-                # An unfolded entry supersedes its folded ancestors, and is at least as high as the others.
-                inherited = sequences.get(ancestor_id, NO_SEQUENCE)
-                if not is_folded and inherited > sequence and fold_sequence(inherited) != inherited:
-                    sequence = inherited
+            self.imported_split_ids.update(list_ancestor_ids(shard_id))
             is_open_ended = is_folded and not is_exact(encoded_sequence)
             self._entries[shard_id] = _Entry(sequence, not is_folded, is_folded, is_open_ended)
+        summary = sequences.get(SUMMARY_ID, INITIAL_SUMMARY)
+        # NO_SEQUENCE until the first reply with a sequence.
+        self._summary = summary if self._entries or has_evicted(summary) else NO_SEQUENCE
 
     def begin_call(self) -> int:
         """Returns the value to pass to raise_entry with the call's reply."""
@@ -59,9 +71,29 @@ class SessionEntries:
         if self._in_flight_count > 0 or len(self._entries) <= _MAX_IDLE_ENTRY_COUNT:
             return
         for shard_id in list(self._entries)[:-_MAX_IDLE_ENTRY_COUNT]:
-            del self._entries[shard_id]
+            if self._entries.pop(shard_id).sequence != NO_SEQUENCE:
+                self._summary = mark_eviction(self._get_summary())
             for ancestor_id in self._entries.keys() & list_ancestor_ids(shard_id):
                 self._entries[ancestor_id] = _create_open_ended_entry(self._entries[ancestor_id].sequence)
+
+    def get_default_entry(self, has_unknown_pool: bool) -> int:
+        """Returns what a call sends for the shards without an entry, and for those of an unknown pool."""
+        is_needed = has_evicted(self._summary) or (has_unknown_pool and self._summary != NO_SEQUENCE)
+        return mark_eviction(self._summary) if is_needed else NO_SEQUENCE
+
+    def record_reply(self, shard_id: int, start_summary: int, sent_default_entry: int) -> None:
+        """Follows the update of the entry for a call that has begun at start_summary."""
+        if self._summary == UNKNOWN_SHARDS_SUMMARY != sent_default_entry:
+            # The new entry would replace a default entry that the shard has not seen.
+            self._set_open_ended_entry(shard_id, 0)
+        self.add_summary(start_summary, shard_id)
+
+    def add_summary(self, summary: int, shard_id: int) -> None:
+        """Adds the summary of a reply from shard_id."""
+        self._summary = summary if self._summary == NO_SEQUENCE else merge_summaries(self._summary, summary)
+        if summary == UNKNOWN_SHARDS_SUMMARY:
+            for other_id in self._entries.keys() - {shard_id}:
+                self._entries[other_id] = _create_open_ended_entry(0)
 
     def get_sequence(self, shard_id: int) -> int:
         entry = self._find_nearest_entry(shard_id)
@@ -127,11 +159,15 @@ class SessionEntries:
         self._last_drop_count = self._invalidation_count
 
     def invalidate_all_entries(self) -> None:
+        self._summary = NO_SEQUENCE
         self._entries = {shard_id: _Entry(NO_SEQUENCE, False) for shard_id in self._entries}
         self._invalidation_count += 1
 
     def export_sequences(self) -> dict[int, int]:
-        return {shard_id: self.get_sequence(shard_id) for shard_id in self._entries}
+        return {SUMMARY_ID: self._get_summary()} | {shard_id: self.get_sequence(shard_id) for shard_id in self._entries}
+
+    def _get_summary(self) -> int:
+        return INITIAL_SUMMARY if self._summary == NO_SEQUENCE else self._summary
 
     def _set_open_ended_entry(self, shard_id: int, max_sequence: int) -> None:
         source = self._find_nearest_entry(shard_id)

@@ -1,6 +1,7 @@
 """A token is base64url of: format version (1 byte), cluster ID (8), two varints for each entry, CRC32C (4).
 
-An exact entry is written as an open-ended one whose shard ID has a redundant last byte.
+An exact entry is written as an open-ended one whose shard ID has a redundant last byte. The shard ID of an unfolded
+entry has that byte too. Without it, the entry is from an earlier client, and is read as an exact one.
 """
 
 import base64
@@ -16,7 +17,8 @@ _FORMAT_VERSION = 1
 _MAX_TEXT_LENGTH = 512
 _HEADER = struct.Struct(">Bq")
 _CHECKSUM_BYTES = 4
-_MAX_ENTRY_BYTES = _MAX_TEXT_LENGTH // 4 * 3 - _HEADER.size - _CHECKSUM_BYTES
+_MAX_SUMMARY_BYTES = 14
+_MAX_ENTRY_BYTES = _MAX_TEXT_LENGTH // 4 * 3 - _HEADER.size - _MAX_SUMMARY_BYTES - _CHECKSUM_BYTES
 _VARINT = re.compile(rb"[\x80-\xff]{0,8}[\x00-\x7f]")
 # The high byte of an open-ended folded sequence. It makes a read fresh, and any later forced recovery refuses it.
 _FOLDED_PREFIX = 0x51 << 56
@@ -24,6 +26,27 @@ _FOLDED_PREFIX = 0x51 << 56
 _EXACT_PREFIX = 0x52 << 56
 # A forced recovery continues at least this far above each lost write.
 MIN_RECOVERY_GAP = 1 << 22
+
+# The shard ID of a session's summary: a time before which no forced recovery has lost a write of the session. From the
+# first eviction on, it has _EVICTION_PREFIX, and stands for each missing entry.
+SUMMARY_ID = SHARD_ID_LIMIT - 1
+_EVICTION_PREFIX = 0x50 << 56
+# A token omits this summary.
+INITIAL_SUMMARY = 1
+# The summary of a session that has seen a write of unknown time in an unknown shard.
+UNKNOWN_SHARDS_SUMMARY = _EVICTION_PREFIX
+
+
+def has_evicted(summary: int) -> bool:
+    return summary >= _EVICTION_PREFIX
+
+
+def mark_eviction(summary: int) -> int:
+    return _EVICTION_PREFIX + summary % (1 << 56)
+
+
+def merge_summaries(first: int, second: int) -> int:
+    return min(map(mark_eviction, (first, second))) if has_evicted(max(first, second)) else min(first, second)
 
 
 def is_exact(sequence: int) -> bool:
@@ -49,19 +72,24 @@ def encode_token(cluster_id: int, sequences: dict[int, int]) -> str:
     entries = {
         shard_id: b"" if sequence == NO_SEQUENCE else _encode_entry(shard_id, sequence)
         for shard_id, sequence in sequences.items()
+        if shard_id != SUMMARY_ID
     }
+    summary = sequences.get(SUMMARY_ID, INITIAL_SUMMARY)
     byte_count = 0
     for shard_id, entry in reversed(list(entries.items())):
         byte_count += len(entry)
         if not entry or byte_count > _MAX_ENTRY_BYTES:
             for omitted_id in (shard_id, *list_ancestor_ids(shard_id)):
                 entries.pop(omitted_id, None)
-    content = _HEADER.pack(_FORMAT_VERSION, cluster_id) + b"".join(entries.values())
+    if byte_count > _MAX_ENTRY_BYTES:
+        summary = mark_eviction(summary)
+    summary_bytes = b"" if summary == INITIAL_SUMMARY else _encode_varint(SUMMARY_ID) + _encode_varint(summary)
+    content = _HEADER.pack(_FORMAT_VERSION, cluster_id) + summary_bytes + b"".join(entries.values())
     return base64.urlsafe_b64encode(content + _compute_checksum(content)).decode().rstrip("=")
 
 
 def parse_token(cluster_id: int, text: str) -> dict[int, int]:
-    """Returns the sequence of each shard, oldest first."""
+    """Returns the summary, if any, and the sequence of each shard, oldest first."""
     if text == "NEW":
         return {}
     _require_token(len(text) <= _MAX_TEXT_LENGTH, f"length={len(text)} exceeds limit={_MAX_TEXT_LENGTH}")
@@ -77,12 +105,19 @@ def parse_token(cluster_id: int, text: str) -> dict[int, int]:
     varints = _VARINT.findall(content, _HEADER.size)
     _require_token(len(varints) % 2 == 0 and b"".join(varints) == content[_HEADER.size :], "has a malformed entry")
     values = [sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint)) for varint in varints]
+    written_sequences = dict(zip(values[::2], values[1::2], strict=True))
     sequences = {}
     for id_bytes, shard_id, sequence in zip(varints[::2], values[::2], values[1::2], strict=True):
         _require_token(shard_id < SHARD_ID_LIMIT, f"has invalid {shard_id=}")
-        value = unfold_sequence(sequence)
+        is_folded = sequence >= _EVICTION_PREFIX
         is_padded = len(id_bytes) > 1 and id_bytes[-1] == 0
-        sequences[shard_id] = fold_sequence(value, is_open_ended=False) if is_padded and value != sequence else sequence
+        if shard_id == SUMMARY_ID or (is_folded and not is_padded):
+            sequences[shard_id] = sequence
+            continue
+        # The entry supersedes its folded ancestors, and is at least as high as the others.
+        inherited = (written_sequences.get(ancestor_id, 0) for ancestor_id in list_ancestor_ids(shard_id))
+        value = max([unfold_sequence(sequence), *(entry for entry in inherited if entry < _EVICTION_PREFIX)])
+        sequences[shard_id] = fold_sequence(value, is_open_ended=False) if is_padded == is_folded else value
     return sequences
 
 
@@ -93,7 +128,7 @@ def _require_token(is_valid: bool, reason: str) -> None:
 
 def _encode_entry(shard_id: int, sequence: int) -> bytes:
     id_bytes = _encode_varint(shard_id)
-    if is_exact(sequence):
+    if is_exact(sequence) or sequence < _EVICTION_PREFIX:
         id_bytes = bytes(byte | 0x80 for byte in id_bytes) + b"\0"
     return id_bytes + _encode_varint(widen_if_exact(sequence))
 

@@ -28,6 +28,8 @@ class Topology:
 
     def __init__(self) -> None:
         self.cluster_id = 0
+        # The summary of a session that begins now.
+        self.start_summary = 1
         self.split_shard_ids: set[int] = set()
         self._has_pools = False
         self._root_ids_by_pool: dict[bytes, range] = {}

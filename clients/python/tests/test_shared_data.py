@@ -83,6 +83,8 @@ class SharedDataTest(FakeRouterTestCase):
                     self.assertEqual(await outcomes[name], " ".join(words), line)
                 case ["resume", *words]:
                     session = client.resume_session(encode_token(CLUSTER_ID_WITH_POOLS, parse_entries(words)))
+                case ["import", token]:
+                    session = client.resume_session(token)
                 case ["entries", *words]:
                     entries = parse_token(CLUSTER_ID_WITH_POOLS, session.export_token())
                     self.assertEqual(entries, parse_entries(words), line)

@@ -12,6 +12,7 @@ import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.DataCommand;
 import java.lang.System.Logger.Level;
@@ -71,9 +72,10 @@ final class Call<T extends @Nullable Object> {
     private final AtomicInteger inFlightCount;
     private final long sequence;
 
-    /** The session's entries for the participants of a transaction, by shard ID. */
+    /** The session's entries for the participants of a transaction, and its default entry, by shard ID. */
     private final Map<Integer, Long> participantEntries;
 
+    private final long startSummary;
     private final boolean isFresh;
     private final int invalidationCount;
     private byte[] requestId;
@@ -103,8 +105,9 @@ final class Call<T extends @Nullable Object> {
             int entryShardId = findEntryShardId(shardId, command.data);
             sequence = entries.getSequence(entryShardId);
             isFresh = command.isFresh || (sequence != NO_SEQUENCE && !isWrite() && entries.isInherited(entryShardId));
-            participantEntries = findParticipantEntries(entryShardId);
+            participantEntries = addDefaultEntry(findParticipantEntries(entryShardId));
         }
+        startSummary = identity.getStartSummary();
         requestId = selectRequestId();
     }
 
@@ -135,6 +138,20 @@ final class Call<T extends @Nullable Object> {
             }
         }
         return entriesByShardId;
+    }
+
+    private Map<Integer, Long> addDefaultEntry(Map<Integer, Long> entriesByShardId) {
+        boolean hasUnknownPool = shardId == ClusterIdentity.UNKNOWN_SHARD_ID
+                || (identity.getPools().hasPools()
+                        && command.data.steps().stream()
+                                .anyMatch(step -> identity.findShardId(step) == ClusterIdentity.UNKNOWN_SHARD_ID));
+        long defaultEntry = entries.getDefaultEntry(hasUnknownPool);
+        if (defaultEntry == NO_SEQUENCE) {
+            return entriesByShardId;
+        }
+        Map<Integer, Long> allEntries = new LinkedHashMap<>(entriesByShardId);
+        allEntries.put(SessionSummaries.ENTRY_ID, defaultEntry);
+        return allEntries;
     }
 
     /** The session gets the entry together with the reply, which folds its other entries. */
@@ -347,11 +364,22 @@ final class Call<T extends @Nullable Object> {
         } else if (newSequence != NO_SEQUENCE) {
             entries.raiseEntry(entryShardId, newSequence, sequence, invalidationCount);
         }
+        if (encodedSequence != NO_SEQUENCE) {
+            entries.recordReply(
+                    entryShardId,
+                    startSummary,
+                    participantEntries.getOrDefault(SessionSummaries.ENTRY_ID, NO_SEQUENCE));
+        }
         if (CallSequences.dropsOtherEntries(encodedSequence)) {
             if (participantSequences != null) {
                 Map<Integer, Long> sentEntries = hasSentParticipantEntries ? participantEntries : Map.of();
-                participantSequences.forEach((id, participantSequence) ->
-                        entries.addParticipant(id, participantSequence, sentEntries.getOrDefault(id, NO_SEQUENCE)));
+                participantSequences.forEach((id, participantSequence) -> {
+                    if (id == SessionSummaries.ENTRY_ID) {
+                        entries.addSummary(participantSequence, entryShardId);
+                    } else {
+                        entries.addParticipant(id, participantSequence, sentEntries.getOrDefault(id, NO_SEQUENCE));
+                    }
+                });
             }
             entries.invalidateOtherEntries(entryShardId);
         }

@@ -190,6 +190,8 @@ final class CallDispatcher {
     void handleTopologyPush(@Nullable String pushName, RespReplyParser push) {
         if ("shard".equals(pushName)) {
             identity.learnShard(Math.toIntExact(push.readInteger()));
+        } else if ("start".equals(pushName)) {
+            identity.raiseStartSummary(push.readInteger());
         } else {
             identity.readPools(push);
         }

@@ -2,6 +2,7 @@ package io.shardgate.client;
 
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
@@ -23,12 +24,22 @@ final class ClusterIdentity {
 
     private volatile long clusterId;
     private volatile PoolTable pools = PoolTable.createInitial(0, 0);
+    private volatile long startSummary = SessionSummaries.INITIAL;
     private String lastError = "no router replied";
     private boolean isPasswordRefused;
     private final Set<InetSocketAddress> failedRouters = new HashSet<>();
 
     long getClusterId() {
         return clusterId;
+    }
+
+    /** Returns the {@linkplain SessionSummaries summary} of a session that begins now. */
+    long getStartSummary() {
+        return startSummary;
+    }
+
+    synchronized void raiseStartSummary(long summary) {
+        startSummary = Math.max(startSummary, summary);
     }
 
     PoolTable getPools() {

@@ -157,12 +157,12 @@ final class RouterConnection extends RespConnection {
         }
         boolean isPush = reply.isPush();
         int elementCount = reply.readElementCount();
-        if (!isReady) {
+        if (isPush && elementCount == NAMED_PUSH_ELEMENT_COUNT) {
+            handleNamedPush(reply);
+            return;
+        } else if (!isReady) {
             dispatcher.handleHandshake(this, reply);
             isReady = true;
-            return;
-        } else if (isPush && elementCount == NAMED_PUSH_ELEMENT_COUNT) {
-            handleNamedPush(reply);
             return;
         }
         long callId = reply.readInteger();

@@ -3,6 +3,7 @@ package io.shardgate.client;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 
 import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
  * that its shard can still refuse it after a forced recovery. It is exact, unless the session knows of a write whose sequence it lacks.
  *
  * <p>A child without an entry has that of its nearest ancestor, valid or not. An entry is evicted only together with its ancestors.
+ * The session's {@linkplain SessionSummaries summary} then stands for it.
  */
 final class SessionEntries {
     /** About as many as a token holds. */
@@ -38,6 +40,9 @@ final class SessionEntries {
 
     /** The splits that an imported token shows. Only a router's announcement applies to other sessions, because a token may be forged. */
     private Set<Integer> importedSplitIds = Set.of();
+
+    /** {@link #NO_SEQUENCE} until the first reply with a sequence. */
+    private long summary = NO_SEQUENCE;
 
     private int elementCount;
     private int inFlightCount;
@@ -57,9 +62,40 @@ final class SessionEntries {
         if (--inFlightCount == 0 && excessCount > 0) {
             for (int index = 0; index < excessCount; index += 2) {
                 invalidateAncestors((int) elements[index]);
+                summary = elements[index + 1] == NO_SEQUENCE ? summary : SessionSummaries.markEviction(getSummary());
             }
             elementCount -= excessCount;
             System.arraycopy(elements, excessCount, elements, 0, elementCount);
+        }
+    }
+
+    private long getSummary() {
+        return summary == NO_SEQUENCE ? SessionSummaries.INITIAL : summary;
+    }
+
+    /** Returns what a call sends for the shards without an entry, and for those of an unknown pool, or {@link #NO_SEQUENCE}. */
+    long getDefaultEntry(boolean hasUnknownPool) {
+        return SessionSummaries.getDefaultEntry(
+                hasUnknownPool && summary != NO_SEQUENCE ? SessionSummaries.markEviction(summary) : summary);
+    }
+
+    /** Follows the update of the entry for a call that has begun at {@code startSummary}, and has carried {@code sentDefaultEntry}. */
+    void recordReply(int shardId, long startSummary, long sentDefaultEntry) {
+        if (summary == SessionSummaries.UNKNOWN_SHARDS && sentDefaultEntry != summary) {
+            // The new entry would replace a default entry that the shard has not seen.
+            setOpenEndedEntry(shardId, 0);
+        }
+        addSummary(startSummary, shardId);
+    }
+
+    /** Adds the summary of a reply from {@code shardId}. */
+    void addSummary(long replySummary, int shardId) {
+        summary = summary == NO_SEQUENCE ? replySummary : SessionSummaries.mergeSummaries(summary, replySummary);
+        for (int index = 0; replySummary == SessionSummaries.UNKNOWN_SHARDS && index < elementCount; index += 2) {
+            if ((int) elements[index] != shardId) {
+                elements[index] |= OPEN_ENDED_FLAGS;
+                elements[index + 1] = 0;
+            }
         }
     }
 
@@ -167,6 +203,7 @@ final class SessionEntries {
 
     /** A forced recovery affects all shards of a group, and a restore all of the cluster. */
     void invalidateAllEntries() {
+        summary = NO_SEQUENCE;
         for (int index = 0; index < elementCount; index += 2) {
             // Each invalidated entry moves to the end.
             invalidateEntry((int) elements[0]);
@@ -186,10 +223,11 @@ final class SessionEntries {
             elements[index + 1] = unfoldedSequence;
         });
         importedSplitIds = Set.copyOf(splitIds);
+        summary = token.isUnused() ? NO_SEQUENCE : token.getSummary();
     }
 
     SessionToken exportToken(long clusterId) {
-        SessionToken token = SessionToken.createEmpty(clusterId);
+        SessionToken token = SessionToken.createEmpty(clusterId).withSummary(getSummary());
         for (int index = 0; index < elementCount; index += 2) {
             token = token.raiseEntry((int) elements[index], encodeSequence(index));
         }

@@ -7,6 +7,7 @@ import io.shardgate.client.FakeRouter.ReceivedCall;
 import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.SessionToken;
 import java.io.IOException;
 import java.net.Socket;
@@ -61,6 +62,7 @@ class CallScenariosTest extends FakeRouterFixture {
             List<String> words = List.of(line.replace("|", "\r\n").split(" ", -1));
             switch (words.get(0)) {
                 case "resume" -> session = client.resumeSession(encodeToken(words.subList(1, words.size())));
+                case "import" -> session = client.resumeSession(words.get(1));
                 case "entries" -> assertThat(formatEntries(session)).isEqualTo(line);
                 case "push" -> FakeRouter.sendText(socket, words.get(1));
                 case "disconnect" -> socket.close();
@@ -127,14 +129,22 @@ class CallScenariosTest extends FakeRouterFixture {
         SessionToken token = SessionToken.createEmpty(CLUSTER_ID_WITH_POOLS);
         for (String entry : entries) {
             String[] numbers = entry.split("=", -1);
-            token = token.raiseEntry(Integer.parseInt(numbers[0]), Long.parseLong(numbers[1]));
+            int shardId = Integer.parseInt(numbers[0]);
+            long sequence = Long.parseLong(numbers[1]);
+            token = shardId == SessionSummaries.ENTRY_ID
+                    ? token.withSummary(sequence)
+                    : token.raiseEntry(shardId, sequence);
         }
         return token.toString();
     }
 
     private static String formatEntries(Session session) {
         Map<Integer, Long> entries = new TreeMap<>();
-        SessionToken.parseToken(session.exportToken().getBytes(UTF_8)).visitEntries(entries::put);
+        SessionToken token = SessionToken.parseToken(session.exportToken().getBytes(UTF_8));
+        token.visitEntries(entries::put);
+        if (token.getSummary() != SessionSummaries.INITIAL) {
+            entries.put(SessionSummaries.ENTRY_ID, token.getSummary());
+        }
         return "entries " + entries.toString().replaceAll("[{},]", "");
     }
 }

@@ -19,6 +19,7 @@ import io.shardgate.commands.keyspace.StoredHash;
 import io.shardgate.commands.keyspace.UnreferencedChunkList;
 import io.shardgate.commands.migration.Format1Conversion;
 import io.shardgate.commands.migration.Format1Layout;
+import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.RequestIds;
@@ -31,6 +32,7 @@ import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
+import io.shardgate.protocol.command.TransactionReplies;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -246,9 +248,14 @@ public final class CommandEngine {
         } else if (command.type() == CommandType.GETREPLY) {
             return RespValues.joinArray(List.of(record.reply()));
         }
-        return record.votes().length == 0
-                ? RespValues.NULL
-                : new RespWriter().writeBulkString(record.votes()).takeBytes();
+        if (record.votes().length > 0) {
+            return new RespWriter().writeBulkString(record.votes()).takeBytes();
+        }
+        // The empty array stands for unknown votes.
+        return TransactionReplies.isSuccess(record.reply())
+                        && TransactionRows.mayPrecedeReceipts(rows, record.sequence())
+                ? RespValues.EMPTY_ARRAY
+                : RespValues.NULL;
     }
 
     /** The record of the cancelled ID makes a repetition reply the same, so the ID of {@code request} itself is not used. */

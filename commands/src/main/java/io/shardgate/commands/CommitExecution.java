@@ -246,7 +246,7 @@ final class CommitExecution {
     }
 
     private void saveRow(byte[] key, byte[] value) {
-        if (!TransactionRows.hasMarker(rows)) {
+        if (!TransactionRows.hasCurrentMarker(rows, request.usesReceipts())) {
             TransactionRows.saveMarker(rows, request.usesReceipts());
         }
         rows.putRow(key, value);

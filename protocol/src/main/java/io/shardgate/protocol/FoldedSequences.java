@@ -25,7 +25,24 @@ public final class FoldedSequences {
     /** The value covers every write that the session has made or seen in the shard. No node and no token's text has this kind. */
     private static final long EXACT_KIND = 0x52;
 
+    /** The value is a part of the cluster ID. The client could not send its entry, so it may be any that the cluster has issued. */
+    private static final long UNREPORTED_KIND = 0x53;
+
     private FoldedSequences() {}
+
+    /** Returns the open-ended entry that a shard refuses after each forced recovery in the cluster {@code clusterId}, but not after a restore. */
+    public static long createUnreportedEntry(long clusterId) {
+        return UNREPORTED_KIND << KIND_SHIFT | (clusterId & VALUE_MASK);
+    }
+
+    public static boolean isUnreported(long sequence) {
+        return getKind(sequence) == UNREPORTED_KIND;
+    }
+
+    /** Returns whether the entry is open-ended, and its value is not a sequence. */
+    public static boolean lacksSequence(long sequence) {
+        return getKind(sequence) == TIME_KIND || isUnreported(sequence);
+    }
 
     /** Returns the entry of a session that has sent {@code sequence} to a child while no later recovery could precede {@code timeMillis}. */
     public static long foldSequence(long sequence, long timeMillis) {
@@ -102,7 +119,7 @@ public final class FoldedSequences {
     }
 
     public static boolean isOpenEnded(long sequence) {
-        return getKind(sequence) == TIME_KIND || getKind(sequence) == SEQUENCE_KIND;
+        return lacksSequence(sequence) || getKind(sequence) == SEQUENCE_KIND;
     }
 
     /** Returns the sequence that a shard must have reached to accept the entry {@code sequence}. */
@@ -111,7 +128,11 @@ public final class FoldedSequences {
     }
 
     /** Returns whether the session of {@code foldedSequence} began before a forced recovery. */
-    public static boolean precedesRecovery(long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis) {
+    public static boolean precedesRecovery(
+            long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis, long recoveryClusterId) {
+        if (isUnreported(foldedSequence)) {
+            return recoveryClusterId != 0 && ((foldedSequence ^ recoveryClusterId) & VALUE_MASK) == 0;
+        }
         return (foldedSequence & VALUE_MASK)
                 <= (getKind(foldedSequence) == TIME_KIND ? recoveryTimeMillis : lastSkippedSequence);
     }

@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * An immutable list of {@code (shard, sequence)} entries of one cluster, oldest first.
  *
  * <p>Invariants: an unfolded entry covers all that the session has seen, in every slot for which it is used. Only eviction removes an
- * entry, because a missing one, although it makes a read fresh, cannot be refused after a forced recovery.
+ * entry. The {@linkplain SessionSummaries summary} then stands for each missing one, so that it can be refused after a forced recovery.
  *
  * <p>The entry of a split shard stays beside those of its descendants, so that each of them can refuse it after a forced recovery.
  * A slot's sequence is the highest of the entries that contain it. An entry is therefore dropped only together with its ancestors.
@@ -20,8 +20,11 @@ import java.util.zip.CRC32C;
  * <p>A {@linkplain FoldedSequences folded} entry makes a read fresh. A descendant's unfolded entry supersedes it.
  *
  * <p>The text is unpadded base64url of: format version (1 byte), cluster ID (8), entries (two unsigned varints each),
- * CRC32C of the preceding bytes (4). The token stays in this binary form, so an update is one array copy.
- * An exact folded entry is written as an open-ended one whose shard ID has a redundant last byte, so earlier releases read the stricter kind.
+ * CRC32C of the preceding bytes (4). A summary is the first entry. The others stay in this binary form, so an update is one array copy.
+ *
+ * <p>An exact folded entry is written as an open-ended one whose shard ID has a redundant last byte, so earlier releases read the stricter kind.
+ * The shard ID of an unfolded entry has that byte too. An earlier client drops it, and may not have folded the entry after a transaction, so
+ * an unfolded entry without it is read as an exact one.
  */
 public final class SessionToken {
     /** The text that starts a session on any cluster. */
@@ -36,11 +39,16 @@ public final class SessionToken {
     private static final byte FORMAT_VERSION = 1;
     private static final int HEADER_LENGTH = 1 + Long.BYTES;
     private static final int CHECKSUM_LENGTH = Integer.BYTES;
-    private static final int MAX_ENTRIES_LENGTH = MAX_TEXT_LENGTH / 4 * 3 - HEADER_LENGTH - CHECKSUM_LENGTH;
     private static final int MAX_VARINT_LENGTH = 9;
+    private static final int SUMMARY_ID_LENGTH = getVarintLength(SessionSummaries.ENTRY_ID);
+    private static final int MAX_ENTRIES_LENGTH =
+            MAX_TEXT_LENGTH / 4 * 3 - HEADER_LENGTH - SUMMARY_ID_LENGTH - MAX_VARINT_LENGTH - CHECKSUM_LENGTH;
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
+    /** The binary form without the summary. */
     private final byte[] bytes;
+
+    private final long summary;
 
     /** Receives one entry of a token. */
     @FunctionalInterface
@@ -48,14 +56,15 @@ public final class SessionToken {
         void visitEntry(int shardId, long sequence);
     }
 
-    private SessionToken(byte[] bytes) {
+    private SessionToken(byte[] bytes, long summary) {
         this.bytes = bytes;
+        this.summary = summary;
     }
 
     public static SessionToken createEmpty(long clusterId) {
         byte[] bytes = new byte[HEADER_LENGTH + CHECKSUM_LENGTH];
         ByteBuffer.wrap(bytes).put(FORMAT_VERSION).putLong(clusterId);
-        return createWithChecksum(bytes);
+        return new SessionToken(setChecksum(bytes), SessionSummaries.INITIAL);
     }
 
     /**
@@ -94,9 +103,25 @@ public final class SessionToken {
         if (bytes[0] != FORMAT_VERSION) {
             throw new InvalidTokenException("token has unsupported formatVersion=" + bytes[0]);
         }
-        SessionToken token = new SessionToken(bytes);
+        SessionToken token = new SessionToken(bytes, SessionSummaries.INITIAL);
         token.checkEntries();
-        return token;
+        if (end == HEADER_LENGTH || token.readVarint(HEADER_LENGTH) != SessionSummaries.ENTRY_ID) {
+            return token;
+        }
+        return token.dropEntry(HEADER_LENGTH).withSummary(token.readVarint(token.skipVarint(HEADER_LENGTH)));
+    }
+
+    public long getSummary() {
+        return summary;
+    }
+
+    public SessionToken withSummary(long newSummary) {
+        return newSummary == summary ? this : new SessionToken(bytes, newSummary);
+    }
+
+    /** Returns whether the session has seen nothing, so that its start time may still rise. */
+    public boolean isUnused() {
+        return getEntriesEnd() == HEADER_LENGTH && !hasEvicted();
     }
 
     public long getClusterId() {
@@ -109,14 +134,14 @@ public final class SessionToken {
         return offset == getEntriesEnd() ? NO_SEQUENCE : readSequence(offset);
     }
 
-    /** Returns the highest entry of {@code shardId} and its ancestors, or {@link #NO_SEQUENCE}. */
+    /** Returns the highest entry of {@code shardId} and its ancestors, or the default entry. */
     public long getInheritedSequence(int shardId) {
         return ShardIds.isRoot(shardId)
-                ? getSequence(shardId)
+                ? replaceIfMissing(getSequence(shardId))
                 : findMaxSequence(entryId -> ShardIds.containsShard(entryId, shardId));
     }
 
-    /** Returns the highest entry whose shard ID {@code isIncluded} accepts, or {@link #NO_SEQUENCE}. A folded entry counts only if it is the deepest. */
+    /** Returns the highest entry whose shard ID {@code isIncluded} accepts, or the default entry. A folded entry counts only if it is the deepest. */
     public long findMaxSequence(IntPredicate isIncluded) {
         long maxSequence = NO_SEQUENCE;
         long deepestId = -1;
@@ -124,13 +149,17 @@ public final class SessionToken {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             int shardId = (int) readVarint(offset);
             if (isIncluded.test(shardId)) {
-                long sequence = readSequence(offset);
-                maxSequence = Math.max(maxSequence, FoldedSequences.discardIfFolded(sequence));
-                deepestSequence = shardId > deepestId ? sequence : deepestSequence;
+                maxSequence = Math.max(maxSequence, FoldedSequences.discardIfFolded(readVarint(skipVarint(offset))));
+                deepestSequence = shardId > deepestId ? readSequence(offset) : deepestSequence;
                 deepestId = Math.max(deepestId, shardId);
             }
         }
-        return Math.max(maxSequence, deepestSequence);
+        // An exact entry may be an unfolded one of an earlier client, and so below those of its ancestors.
+        return replaceIfMissing(
+                FoldedSequences.isExact(deepestSequence)
+                        ? FoldedSequences.foldExactly(
+                                Math.max(maxSequence, FoldedSequences.unfoldSequence(deepestSequence)))
+                        : Math.max(maxSequence, deepestSequence));
     }
 
     /**
@@ -184,11 +213,14 @@ public final class SessionToken {
         }
         long newSequence = Math.max(sequence, oldSequence);
         int entryEnd = entryStart == end ? end : skipEntry(entryStart);
-        boolean isExact = FoldedSequences.isExact(newSequence);
-        int suffixLength = end - entryEnd + getVarintLength(shardId) + (isExact ? 1 : 0) + getVarintLength(newSequence);
+        boolean isPadded = !FoldedSequences.isOpenEnded(newSequence);
+        int suffixLength =
+                end - entryEnd + getVarintLength(shardId) + (isPadded ? 1 : 0) + getVarintLength(newSequence);
         if (suffixLength > MAX_ENTRIES_LENGTH) {
-            return dropEntry(HEADER_LENGTH).raiseEntry(shardId, newSequence).dropAncestorsIfMissing((int)
-                    readVarint(HEADER_LENGTH));
+            return dropEntry(HEADER_LENGTH)
+                    .markEviction()
+                    .raiseEntry(shardId, newSequence)
+                    .dropAncestorsIfMissing((int) readVarint(HEADER_LENGTH));
         }
         int keptStart = HEADER_LENGTH;
         while (entryStart - keptStart + suffixLength > MAX_ENTRIES_LENGTH) {
@@ -198,9 +230,10 @@ public final class SessionToken {
                 .put(bytes, 0, HEADER_LENGTH)
                 .put(bytes, keptStart, entryStart - keptStart)
                 .put(bytes, entryEnd, end - entryEnd);
-        writeVarint(output, shardId, isExact);
+        writeVarint(output, shardId, isPadded);
         writeVarint(output, FoldedSequences.widenIfExact(newSequence), false);
-        return createWithChecksum(output.array()).dropAncestorsOfMissingEntries(this, keptStart);
+        SessionToken token = new SessionToken(setChecksum(output.array()), summary);
+        return keptStart == HEADER_LENGTH ? token : token.markEviction().dropAncestorsOfMissingEntries(this, keptStart);
     }
 
     /**
@@ -210,14 +243,20 @@ public final class SessionToken {
      */
     public SessionToken mergeWith(SessionToken other) {
         other.checkClusterId(getClusterId());
-        SessionToken merged = createEmpty(getClusterId());
+        long mergedSummary = isUnused() || other.isUnused()
+                ? (isUnused() ? other.summary : summary)
+                : SessionSummaries.mergeSummaries(summary, other.summary);
+        SessionToken merged = createEmpty(getClusterId()).withSummary(mergedSummary);
         for (SessionToken source : List.of(this, other)) {
             for (int offset = HEADER_LENGTH; offset < source.getEntriesEnd(); offset = source.skipEntry(offset)) {
                 int shardId = (int) source.readVarint(offset);
-                merged = merged.raiseEntry(
-                        shardId,
-                        FoldedSequences.mergeSequences(
-                                getInheritedSequence(shardId), other.getInheritedSequence(shardId)));
+                // The summary covers both branches, and would not be comparable with the other branch's sequence.
+                if (!usesSummary(shardId) && !other.usesSummary(shardId)) {
+                    merged = merged.raiseEntry(
+                            shardId,
+                            FoldedSequences.mergeSequences(
+                                    getInheritedSequence(shardId), other.getInheritedSequence(shardId)));
+                }
             }
         }
         return merged.dropAncestorsOfMissingEntries(this, getEntriesEnd())
@@ -226,7 +265,7 @@ public final class SessionToken {
 
     /** Returns this token with all entries folded, except that of {@code keptShardId}. */
     public SessionToken foldOtherEntries(int keptShardId) {
-        SessionToken token = createEmpty(getClusterId());
+        SessionToken token = createEmpty(getClusterId()).withSummary(summary);
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             int shardId = (int) readVarint(offset);
             if (shardId != keptShardId) {
@@ -278,24 +317,56 @@ public final class SessionToken {
         return token;
     }
 
+    /** Adds the summary of a stored reply from {@code homeShardId}. {@link SessionSummaries#UNKNOWN_SHARDS} replaces the other entries. */
+    public SessionToken addSummary(long replySummary, int homeShardId) {
+        SessionToken token = replySummary == SessionSummaries.UNKNOWN_SHARDS
+                ? createEmpty(getClusterId()).raiseEntry(homeShardId, getSequence(homeShardId))
+                : this;
+        return token.withSummary(SessionSummaries.mergeSummaries(summary, replySummary));
+    }
+
     /** Returns at most {@link #MAX_TEXT_LENGTH} URL-safe ASCII bytes. */
     public byte[] encodeText() {
-        return ENCODER.encode(bytes);
+        if (summary == SessionSummaries.INITIAL) {
+            return ENCODER.encode(bytes);
+        }
+        ByteBuffer output = ByteBuffer.allocate(bytes.length + SUMMARY_ID_LENGTH + getVarintLength(summary))
+                .put(bytes, 0, HEADER_LENGTH);
+        writeVarint(output, SessionSummaries.ENTRY_ID, false);
+        writeVarint(output, summary, false);
+        return ENCODER.encode(setChecksum(
+                output.put(bytes, HEADER_LENGTH, bytes.length - HEADER_LENGTH).array()));
     }
 
     @Override
     public String toString() {
-        return ENCODER.encodeToString(bytes);
+        return new String(encodeText(), StandardCharsets.US_ASCII);
     }
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof SessionToken token && Arrays.equals(bytes, token.bytes);
+        return other instanceof SessionToken token && Arrays.equals(bytes, token.bytes) && summary == token.summary;
     }
 
     @Override
     public int hashCode() {
         return Arrays.hashCode(bytes);
+    }
+
+    private boolean hasEvicted() {
+        return SessionSummaries.getDefaultEntry(summary) != NO_SEQUENCE;
+    }
+
+    private SessionToken markEviction() {
+        return withSummary(SessionSummaries.markEviction(summary));
+    }
+
+    private boolean usesSummary(int shardId) {
+        return hasEvicted() && getInheritedSequence(shardId) == SessionSummaries.getDefaultEntry(summary);
+    }
+
+    private long replaceIfMissing(long sequence) {
+        return sequence == NO_SEQUENCE ? SessionSummaries.getDefaultEntry(summary) : sequence;
     }
 
     private static boolean isDescendant(int entryId, int shardId) {
@@ -313,10 +384,10 @@ public final class SessionToken {
 
     private SessionToken dropEntry(int offset) {
         int keptStart = skipEntry(offset);
-        return createWithChecksum(ByteBuffer.allocate(offset + bytes.length - keptStart)
+        ByteBuffer output = ByteBuffer.allocate(offset + bytes.length - keptStart)
                 .put(bytes, 0, offset)
-                .put(bytes, keptStart, bytes.length - keptStart)
-                .array());
+                .put(bytes, keptStart, bytes.length - keptStart);
+        return new SessionToken(setChecksum(output.array()), summary);
     }
 
     private void checkClusterId(long expectedClusterId) {
@@ -376,12 +447,15 @@ public final class SessionToken {
 
     /** Returns the sequence of the entry at {@code offset}. */
     private long readSequence(int offset) {
-        int sequenceOffset = skipVarint(offset);
-        long sequence = readVarint(sequenceOffset);
-        boolean isPadded = sequenceOffset > offset + 1 && bytes[sequenceOffset - 1] == 0;
-        return isPadded && FoldedSequences.isFolded(sequence)
+        long sequence = readVarint(skipVarint(offset));
+        return isPadded(offset) == FoldedSequences.isFolded(sequence)
                 ? FoldedSequences.foldExactly(FoldedSequences.unfoldSequence(sequence))
                 : sequence;
+    }
+
+    private boolean isPadded(int offset) {
+        int sequenceOffset = skipVarint(offset);
+        return sequenceOffset > offset + 1 && bytes[sequenceOffset - 1] == 0;
     }
 
     private long readVarint(int offset) {
@@ -410,9 +484,9 @@ public final class SessionToken {
         return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
     }
 
-    private static SessionToken createWithChecksum(byte[] bytes) {
+    private static byte[] setChecksum(byte[] bytes) {
         ByteBuffer.wrap(bytes).putInt(bytes.length - CHECKSUM_LENGTH, computeChecksum(bytes));
-        return new SessionToken(bytes);
+        return bytes;
     }
 
     private static int computeChecksum(byte[] bytes) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
@@ -45,14 +46,33 @@ class SessionTokenTest {
         }
         assertThat(readEntries(token))
                 .containsEntry(0, 7L)
-                .containsKeys(930, 999)
+                .containsKeys(945, 999)
                 .doesNotContainKeys(1, 900);
+    }
+
+    @Test
+    void summaryStandsForAnEvictedEntryThroughFoldsAndMerges() {
+        SessionToken earlier = EMPTY_TOKEN.withSummary(400).raiseEntry(0, 7);
+        SessionToken token = EMPTY_TOKEN.withSummary(500);
+        for (int shardId = 0; shardId < 200; shardId++) {
+            token = token.raiseEntry(shardId, 9);
+        }
+
+        assertThat(earlier.getInheritedSequence(1)).isEqualTo(SessionToken.NO_SEQUENCE);
+        assertThat(List.of(
+                        token,
+                        SessionToken.parseToken(token.encodeText()),
+                        token.foldOtherEntries(199),
+                        token.mergeWith(EMPTY_TOKEN)))
+                .map(each -> each.getInheritedSequence(0))
+                .containsOnly(SessionSummaries.markEviction(500));
+        assertThat(earlier.mergeWith(token).getInheritedSequence(0)).isEqualTo(SessionSummaries.markEviction(400));
     }
 
     @Test
     void raisingTheOldestEntryOfAFullTokenKeepsIt() {
         SessionToken token = EMPTY_TOKEN;
-        for (int shardId = 0; shardId < 166; shardId++) {
+        for (int shardId = 0; shardId < 119; shardId++) {
             token = token.raiseEntry(shardId, 1);
         }
         assertThat(token.getSequence(0)).isEqualTo(1);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** No token may keep a parent's entry after it has lost a child's, which a member before the split would then accept. */
 class SplitTokenTest {
+    private static final long DEFAULT_ENTRY = SessionSummaries.markEviction(SessionSummaries.INITIAL);
     private static final int CHILD_ID = ShardIds.getChildId(0, 0);
     private static final SessionToken EMPTY = SessionToken.createEmpty(1);
 
@@ -45,7 +46,7 @@ class SplitTokenTest {
             token = token.raiseEntry(shardId, 5);
         }
 
-        assertThat(token.foldOtherEntries(0).getInheritedSequence(CHILD_ID)).isEqualTo(NO_SEQUENCE);
+        assertThat(token.foldOtherEntries(0).getInheritedSequence(CHILD_ID)).isEqualTo(DEFAULT_ENTRY);
     }
 
     @Test
@@ -75,7 +76,7 @@ class SplitTokenTest {
             token = token.raiseEntry(shardId == 50 ? 0 : shardId, 5);
         }
 
-        assertThat(token.getInheritedSequence(CHILD_ID)).isEqualTo(SessionToken.NO_SEQUENCE);
+        assertThat(token.getInheritedSequence(CHILD_ID)).isEqualTo(DEFAULT_ENTRY);
     }
 
     @Test

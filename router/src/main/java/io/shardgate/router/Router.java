@@ -26,6 +26,7 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.diagnosis.Diagnostics;
@@ -159,6 +160,11 @@ public final class Router implements StateMachine {
     public long getMinRecoveryTimeMillis() {
         long timeMillis = routes.getMinRecoveryTimeMillis();
         return timeMillis == 0 ? environment.getWallClockMillis() : timeMillis;
+    }
+
+    /** Returns the {@linkplain SessionSummaries summary} of a session that begins now. */
+    public long getStartSummary() {
+        return Math.max(SessionSummaries.INITIAL, routes.getMinRecoveryTimeMillis());
     }
 
     public PoolRefresher getPoolRefresher() {

@@ -2,13 +2,15 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** Sends the calls of the client libraries of earlier releases. */
@@ -21,15 +23,11 @@ class EarlierClientTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the participant's value")
     void tokenOfAClientWithoutTransactionsCoversItsTrade() {
         long entry = getNewEntry(runCall("MULTIPLEX POOLS", "-1 0 first SET " + key + " old"));
         stopReplicationTo(scenario.getAsyncFollower(0));
         long homeEntry = getNewEntry(runCall("MULTIPLEX POOLS", "-1 0 trade " + formatTrade()));
-        String token = SessionToken.createEmpty(scenario.router.getRouter().getClusterId())
-                .raiseEntry(0, entry)
-                .raiseEntry(1, homeEntry)
-                .toString();
+        String token = exportEarlierToken(entry, homeEntry);
 
         for (int readIndex = 0; readIndex < 10; readIndex++) {
             assertThat(readValue(token)).as("the participant's value").isEqualTo("traded");
@@ -37,7 +35,6 @@ class EarlierClientTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the trade of a session with a lost write")
     void tradeWithoutEntriesIsRefusedAfterALostWriteOnItsParticipant() {
         String handshake = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
         StorageHost survivor = scenario.getAsyncFollower(0);
@@ -47,7 +44,45 @@ class EarlierClientTest extends RecoveryFixture {
 
         assertThat(runCall(handshake, "-1 0 trade " + formatTrade()).getElement(2))
                 .as("the trade of a session with a lost write")
-                .matches(Reply::isError);
+                .matches(reply ->
+                        reply.hasErrorPrefix("BADTOKEN") && reply.getText().contains("upgrade the client"));
+        assertThat(runCall(handshake + " ENTRIES", "-1 0 trade " + formatTrade())
+                        .getElement(2))
+                .hasToString("[1, [OK, OK]]");
+        assertThat(runCall(handshake, "-1 0 reversed TXN 2 GET " + key + " 2 GET " + otherKey)
+                        .getElement(2))
+                .hasToString("[1, [traded, traded]]");
+    }
+
+    @Test
+    void summaryOfACallIsRefusedOnlyByALaterRecovery() {
+        recoverFrom(scenario.getAsyncFollower(0), () -> {});
+        long startSummary = scenario.router.getRouter().getStartSummary();
+
+        assertThat(readWithSummary(SessionSummaries.INITIAL).getText()).startsWith("BADTOKEN");
+        assertThat(readWithSummary(startSummary).isNull()).isTrue();
+    }
+
+    private Reply readWithSummary(long summary) {
+        String entries = "-1," + SessionSummaries.ENTRY_ID + "=" + SessionSummaries.markEviction(summary);
+        return runCall("MULTIPLEX TRANSACTIONS SPLITS ENTRIES", entries + " 0 read GET " + key)
+                .getElement(2);
+    }
+
+    /** Returns the token of a client that has the entries {@code sequences}, each below 128, for the shards from 0 on. */
+    private String exportEarlierToken(long... sequences) {
+        ByteBuffer output = ByteBuffer.allocate(1 + Long.BYTES + 2 * sequences.length + Integer.BYTES)
+                .put((byte) 1)
+                .putLong(scenario.router.getRouter().getClusterId());
+        for (int shardId = 0; shardId < sequences.length; shardId++) {
+            assertThat(sequences[shardId]).isBetween(0L, 127L);
+            output.put((byte) shardId).put((byte) sequences[shardId]);
+        }
+        CRC32C checksum = new CRC32C();
+        checksum.update(output.array(), 0, output.position());
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(output.putInt((int) checksum.getValue()).array());
     }
 
     private String formatTrade() {

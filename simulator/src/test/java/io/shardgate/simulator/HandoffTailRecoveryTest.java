@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.simulator.cluster.ClusterSettings;
-import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -61,7 +61,8 @@ class HandoffTailRecoveryTest extends RecoveryFixture {
         RouterConnection.sendSingleCommand(lostRouter, List.of("SET", tailKey, "1"), _ -> {});
         scenario.runForMillis(10);
         Fault noticeLoss = scenario.network.dropMessages(hasType(HandoffNotice.class)
-                .and(envelope -> source.isRunning() || envelope.sender() instanceof StorageHost == isNoticeFromCoordinator));
+                .and(envelope ->
+                        source.isRunning() || envelope.sender() instanceof StorageHost == isNoticeFromCoordinator));
         commitDelay.endFault();
         scenario.runForMillis(10);
         DiskImage oldImage = source.getImage().createCopy();

@@ -10,7 +10,6 @@ import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -203,16 +202,37 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read with the token of a lost write")
     void tokenThatHasEvictedTheShardOfALostWriteIsRefused() {
-        SessionToken token =
-                SessionToken.parseToken(loseWrite(this::incrementCounter).getBytes(UTF_8));
-        // A router raises these entries in the same way, in a cluster with that many shards.
-        for (int shardId = 1; shardId < 200; shardId++) {
-            token = token.raiseEntry(shardId, 1);
-        }
+        String token = evictEntries(loseWrite(this::incrementCounter));
 
-        assertWriteIsLostAndRefused(token.toString());
+        assertWriteIsLostAndRefused(token);
+        assertWriteIsLostAndRefused(scenario.runCommand(
+                        "TOKENMERGE", readCounter("NEW").getElement(0).getText(), token)
+                .getText());
+        assertThat(scenario.runCommand("SESSION", token, "TXN", "2", "GET", otherKey, "2", "GET", key)
+                        .getText())
+                .startsWith("BADTOKEN");
+    }
+
+    @Test
+    void evictionIsRefusedOnlyAfterARecoveryDuringItsSession() {
+        loseWrite(this::incrementCounter);
+        scenario.cluster.waitUntilHealthy();
+        String token = evictEntries(incrementCounter());
+        assertThat(readValue(token)).isEqualTo("1");
+
+        loseWrite(this::incrementCounter);
+
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    void evictedParticipantOfAStoredReplyIsRefusedIfItsLossPrecededTheSession() {
+        loseParticipantPart();
+
+        assertWriteIsLostAndRefused(evictEntries(scenario.runCommand("SESSION", "NEW", "GETREPLY", otherKey, "trade")
+                .getElement(0)
+                .getText()));
     }
 
     @Test
@@ -261,6 +281,15 @@ class TradeRecoveryTest extends RecoveryFixture {
         String token = write.get();
         recoverFrom(survivor, lag);
         return token;
+    }
+
+    /** A router raises these entries in the same way, in a cluster with that many shards. */
+    private static String evictEntries(String text) {
+        SessionToken token = SessionToken.parseToken(text.getBytes(UTF_8));
+        for (int shardId = 2; shardId < 200; shardId++) {
+            token = token.raiseEntry(shardId, 1);
+        }
+        return token.toString();
     }
 
     private void loseParticipantPart() {

@@ -6,17 +6,21 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request record of format level 4 lacks the votes of its trade. */
 class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
+    private final String homeKey =
+            scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
+    private final String trade = "SESSION NEW REQID trade TXN 3 SET " + homeKey + " 1 3 SET " + key + " traded";
+
     TradeRetryBeforeUpgradeTest() {
         super(2, 2, FormatLevels.TRANSACTIONS);
     }
 
     @Test
     void tokenOfATradeRetriedAfterTheRecoveryIsRefusedWhereItsPartWasLost() {
-        String homeKey = scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
-        String trade = "SESSION NEW REQID trade TXN 3 SET " + homeKey + " 1 3 SET " + key + " traded";
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(survivor);
         scenario.awaitFirst(scenario.startPipeline(trade));
@@ -27,5 +31,38 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
 
         assertThat(scenario.runCommand("GET", key).isNull()).isTrue();
         assertThat(readCounter(token)).asString().startsWith("-BADTOKEN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GETREPLY", "CANCELREQUEST"})
+    void tokenOfALookupIsRefusedWhereThePartOfItsTradeWasLost(String commandName) {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        runForToken(trade);
+        String tokenBeforeRecovery = runForToken("SESSION NEW " + commandName + " " + homeKey + " trade");
+        recoverFrom(survivor, lag);
+        String currentToken = readCounter("NEW").getElement(0).getText();
+
+        String token = runForToken("SESSION " + currentToken + " " + commandName + " " + homeKey + " trade");
+
+        assertThat(readCounter(tokenBeforeRecovery)).asString().startsWith("-BADTOKEN");
+        assertThat(readCounter(token)).asString().startsWith("-BADTOKEN");
+    }
+
+    @Test
+    void tokenOfTheLookupOfAnotherWriteStaysValid() {
+        runForToken(trade);
+        runForToken("SESSION NEW REQID plain SET " + homeKey + " 2");
+        scenario.runForMillis(2_000);
+        recoverFrom(scenario.getAsyncFollower(0), () -> {});
+
+        assertThat(readValue(runForToken("SESSION NEW GETREPLY " + homeKey + " plain")))
+                .isEqualTo("traded");
+    }
+
+    private String runForToken(String command) {
+        return scenario.awaitFirst(scenario.startPipeline(command))
+                .getElement(0)
+                .getText();
     }
 }

@@ -189,7 +189,8 @@ final class StatusReporter {
                     hasChanged || shard.getPhase().isMoveSource() ? moves.findProgress(shard) : null,
                     shard.getScannedKeyCount(),
                     hasChanged ? shard.getLostRanges() : List.of(),
-                    shard.isTrimPending(), shard.getPhase() == ShardPhase.HANDED_OFF ? shard.getRestartSequence() : 0));
+                    shard.isTrimPending(),
+                    shard.getPhase() == ShardPhase.HANDED_OFF ? shard.getRestartSequence() : 0));
         }
         return reports;
     }

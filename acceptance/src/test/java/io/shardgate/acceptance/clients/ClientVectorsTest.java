@@ -31,7 +31,7 @@ class ClientVectorsTest {
                 createTokenVector(0, IntStream.empty()),
                 createTokenVector(127, IntStream.of(0, 1, 98_306)),
                 // Only the oldest entry does not fit. It is a child, so its parent is dropped too.
-                createTokenVector(1L << 62, IntStream.concat(IntStream.of(16_390), IntStream.range(0, 37))));
+                createTokenVector(1L << 62, IntStream.concat(IntStream.of(16_390), IntStream.range(0, 32))));
         Map<String, Object> vectors = new TreeMap<>(Map.of(
                 "clusterId",
                 Long.toString(CLUSTER_ID),

@@ -25,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param problem why the list may be incomplete; empty if it is complete
  */
 record TradeReport(TransactionCheck check, String problem) {
-    private static final TransactionCheck NO_CHECK = new TransactionCheck(List.of(), List.of(), 0, false);
+    private static final TransactionCheck NO_CHECK = new TransactionCheck(List.of(), List.of(), List.of(), 0, false);
     private static final String OLDER_DATA_WARNING =
             "The list is incomplete if a disk was restored from an older copy, or a shard was abandoned.";
 
@@ -57,26 +57,31 @@ record TradeReport(TransactionCheck check, String problem) {
 
     /** Adds the report's fields to {@code output}, and returns that. */
     ObjectNode addJson(ObjectNode output) {
-        ArrayNode trades = output.putArray("halfDoneTrades");
-        for (TransactionPart part : check.lostParts()) {
-            ArrayNode otherKeys = trades.addObject()
-                    .put("attemptId", decodeText(part.attemptId()))
-                    .put("timeMillis", getTimeMillis(part))
-                    .set("lostKey", KeyJson.formatBytes(part.key()))
-                    .putArray("otherKeys");
-            part.otherKeys().forEach(key -> otherKeys.add(KeyJson.formatBytes(key)));
-        }
+        addParts(output.putArray("halfDoneTrades"), check.lostParts(), "lostKey");
+        addParts(output.putArray("uncertainTrades"), check.uncertainParts(), "key");
         return output.put("tradesCheckedSinceMillis", check.watermarkMillis())
                 .put("hasUncheckedTradesBeforeUpgrade", check.lacksEarlyReceipts())
                 .put("tradeCheckProblem", problem);
     }
 
+    private static void addParts(ArrayNode trades, List<TransactionPart> parts, String keyName) {
+        for (TransactionPart part : parts) {
+            ArrayNode otherKeys = trades.addObject()
+                    .put("attemptId", decodeText(part.attemptId()))
+                    .put("timeMillis", getTimeMillis(part))
+                    .set(keyName, KeyJson.formatBytes(part.key()))
+                    .putArray("otherKeys");
+            part.otherKeys().forEach(key -> otherKeys.add(KeyJson.formatBytes(key)));
+        }
+    }
+
     String formatText() {
         List<String> lines = new ArrayList<>();
-        for (TransactionPart part : check.lostParts()) {
-            lines.add(Table.escapeControlCharacters("Half-done trade " + decodeText(part.attemptId()) + " at "
-                    + Instant.ofEpochMilli(getTimeMillis(part)) + ": lostKey=" + formatKey(part.key()) + " otherKeys="
-                    + part.otherKeys().stream().map(TradeReport::formatKey).toList()));
+        check.lostParts().forEach(part -> lines.add(formatPart("Half-done trade ", "lostKey", part)));
+        check.uncertainParts().forEach(part -> lines.add(formatPart("Uncertain trade ", "key", part)));
+        if (!check.uncertainParts().isEmpty()) {
+            lines.add(
+                    "An uncertain trade ran during the upgrade, and may be complete. Read its key before you repeat that part.");
         }
         if (!problem.isEmpty()) {
             lines.add("The list of half-done trades is INCOMPLETE: " + problem);
@@ -92,6 +97,13 @@ record TradeReport(TransactionCheck check, String problem) {
                     + " were not checked, because they have no receipts. " + OLDER_DATA_WARNING);
         }
         return String.join("\n", lines);
+    }
+
+    private static String formatPart(String prefix, String keyName, TransactionPart part) {
+        return Table.escapeControlCharacters(prefix + decodeText(part.attemptId()) + " at "
+                + Instant.ofEpochMilli(getTimeMillis(part)) + ": " + keyName + "=" + formatKey(part.key())
+                + " otherKeys="
+                + part.otherKeys().stream().map(TradeReport::formatKey).toList());
     }
 
     private static long getTimeMillis(TransactionPart part) {

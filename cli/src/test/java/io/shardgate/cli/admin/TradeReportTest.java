@@ -18,7 +18,7 @@ class TradeReportTest {
                 List.of("seller".getBytes(UTF_8)),
                 1,
                 TransactionPart.Kind.HOME);
-        TradeReport report = new TradeReport(new TransactionCheck(List.of(part), List.of(), 0, false), "");
+        TradeReport report = new TradeReport(new TransactionCheck(List.of(part), List.of(), List.of(), 0, false), "");
 
         assertThat(report.formatText()).endsWith("lostKey={\"base64\":\"gQ==\"} otherKeys=[seller]");
         assertThat(report.addJson(Output.createObject()).toString())
@@ -27,7 +27,7 @@ class TradeReportTest {
 
     @Test
     void namesTheUncheckedTradesFromBeforeTheUpgrade() {
-        TradeReport report = new TradeReport(new TransactionCheck(List.of(), List.of(), 0, true), "");
+        TradeReport report = new TradeReport(new TransactionCheck(List.of(), List.of(), List.of(), 0, true), "");
 
         assertThat(report.formatText()).contains("Trades before the upgrade to format level 5 were not checked");
     }

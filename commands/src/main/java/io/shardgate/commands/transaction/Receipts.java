@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,11 @@ public final class Receipts {
     public record Page(
             List<TransactionPart> parts, byte @Nullable [] nextKey, long watermarkMillis, boolean lacksEarlyReceipts) {
         private Page(List<TransactionPart> parts, byte @Nullable [] nextKey, byte @Nullable [] marker) {
-            this(parts, nextKey, decodeWatermark(marker), marker != null && marker.length == 0);
+            this(
+                    parts,
+                    nextKey,
+                    decodeWatermark(marker),
+                    decodeWatermark(marker) == 0 && TransactionRows.decodeFirstReceiptSequence(marker) > 0);
         }
     }
 
@@ -101,12 +106,15 @@ public final class Receipts {
     /** Returns the entry that frees the receipts of the attempts before {@code timeMillis}, if that raises the watermark. */
     public static List<RowChange> discardReceipts(RecordReader reader, long timeMillis) {
         RowBuffer rows = new RowBuffer(reader, true);
-        long watermarkMillis = decodeWatermark(rows.copyRow(TransactionRows.MARKER_KEY));
+        byte[] marker = rows.copyRow(TransactionRows.MARKER_KEY);
+        long watermarkMillis = decodeWatermark(marker);
         if (watermarkMillis < timeMillis) {
             rows.discardRange(createBound(watermarkMillis), createBound(timeMillis));
             rows.putRow(
                     TransactionRows.MARKER_KEY,
-                    ByteBuffer.allocate(Long.BYTES).putLong(timeMillis).array());
+                    TransactionRows.encodeMarker(
+                            timeMillis,
+                            Math.min(rows.getSequence() + 1, TransactionRows.decodeFirstReceiptSequence(marker))));
         }
         return rows.collectChanges();
     }
@@ -131,15 +139,28 @@ public final class Receipts {
                 rows.getRow(TransactionRows.MARKER_KEY));
     }
 
-    /** Returns those of {@code parts} that have no row. A part whose intent remains will be applied from the home's receipt. */
-    public static Page listMissingParts(RowReader rows, List<TransactionPart> parts) {
+    /**
+     * Returns those of {@code parts} that have no row. A part whose intent remains will be applied from the home's receipt. One that
+     * may have finished without a receipt is uncertain, unless {@code isSequenceSkipped} shows that its own write is lost.
+     */
+    public static Page listMissingParts(RowReader rows, List<TransactionPart> parts, LongPredicate isSequenceSkipped) {
         byte[] marker = rows.getRow(TransactionRows.MARKER_KEY);
+        long firstReceiptSequence = TransactionRows.decodeFirstReceiptSequence(marker);
         return new Page(
                 parts.stream()
                         .filter(part -> isRetained(part.attemptId(), marker) && !hasRow(rows, part))
+                        .map(part -> part.sequence() < firstReceiptSequence
+                                        && !isSequenceSkipped.test(part.sequence())
+                                        && !hasIntent(rows, part)
+                                ? part.asUncertain()
+                                : part)
                         .toList(),
                 null,
                 marker);
+    }
+
+    private static boolean hasIntent(RowReader rows, TransactionPart part) {
+        return rows.getRow(TransactionRows.createIntentKey(Slots.computeSlot(part.key()), part.attemptId())) != null;
     }
 
     private static boolean hasRow(RowReader rows, TransactionPart part) {

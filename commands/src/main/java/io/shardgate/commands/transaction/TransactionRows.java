@@ -11,13 +11,14 @@ import io.shardgate.protocol.command.DataCommand;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of {@link RowTables#TRANSACTIONS}: the table, the slot in 2 bytes, the kind of row and the attempt ID. The table's first key
- * is a <em>marker</em>, which a shard has from its first transaction on. It holds the watermark of the {@link Receipts}. While that is 0, it is empty if that transaction had no receipts.
+ * is a <em>marker</em>, which a shard has from its first transaction on. It holds the watermark of the {@link Receipts}. If that transaction had no receipts, the marker is empty until the
+ * first one that has, whose sequence then follows the watermark.
  */
 public final class TransactionRows {
     static final byte[] MARKER_KEY = RowTables.createStartKey(RowTables.TRANSACTIONS);
@@ -39,14 +40,40 @@ public final class TransactionRows {
         return key.length == MARKER_KEY.length;
     }
 
-    public static boolean hasMarker(RowBuffer rows) {
-        return rows.findRecord(MARKER_KEY) != null;
+    public static boolean hasCurrentMarker(RowBuffer rows, boolean usesReceipts) {
+        ByteBuffer marker = rows.findRecord(MARKER_KEY);
+        return marker != null && (marker.hasRemaining() || !usesReceipts);
     }
 
+    /** A write that is logged later than it was executed keeps its earlier sequence here, at which the shard had receipts too. */
     public static void saveMarker(RowBuffer rows, boolean usesReceipts) {
-        rows.putRow(
-                MARKER_KEY,
-                Objects.requireNonNullElse(rows.copyRow(MARKER_KEY), new byte[usesReceipts ? Long.BYTES : 0]));
+        byte[] marker = rows.copyRow(MARKER_KEY);
+        if (marker == null) {
+            marker = usesReceipts ? encodeMarker(0, 0) : new byte[0];
+        } else if (marker.length == 0 && usesReceipts) {
+            marker = encodeMarker(0, rows.getSequence() + 1);
+        }
+        rows.putRow(MARKER_KEY, marker);
+    }
+
+    /** Returns whether a write at {@code sequence} may belong to a transaction without receipts and stored votes. */
+    public static boolean mayPrecedeReceipts(RowBuffer rows, long sequence) {
+        return sequence < decodeFirstReceiptSequence(rows.copyRow(MARKER_KEY));
+    }
+
+    static byte[] encodeMarker(long watermarkMillis, long firstReceiptSequence) {
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(watermarkMillis)
+                .putLong(firstReceiptSequence)
+                .array();
+    }
+
+    /** Returns a sequence from which each transaction of the shard has receipts. */
+    static long decodeFirstReceiptSequence(byte @Nullable [] marker) {
+        if (marker == null) {
+            return 0;
+        }
+        return marker.length == 0 ? Long.MAX_VALUE : ByteBuffer.wrap(marker).getLong(Long.BYTES);
     }
 
     /** Returns whether {@code change} of this table stores a decision or deletes an intent. Only such a write applies a transaction's steps. */

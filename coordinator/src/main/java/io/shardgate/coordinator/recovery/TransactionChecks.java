@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -80,16 +81,23 @@ public final class TransactionChecks {
                 .collect(Collectors.groupingBy(
                         part -> ByteBuffer.wrap(part.attemptId()), LinkedHashMap::new, Collectors.toList()))
                 .values()) {
-            boolean isHomeLost =
-                    parts.stream().anyMatch(part -> part.kind() == Kind.HOME || part.kind() == Kind.READING_HOME);
+            Optional<TransactionPart> lostHome = parts.stream()
+                    .filter(part -> part.kind() == Kind.HOME || part.kind() == Kind.READING_HOME)
+                    .findFirst();
             List<TransactionPart> writers = parts.stream()
-                    .filter(part -> part.kind() != Kind.READING_HOME && (isHomeLost || part.kind() != Kind.PEER))
+                    .filter(part ->
+                            part.kind() != Kind.READING_HOME && (lostHome.isPresent() || part.kind() != Kind.PEER))
+                    .map(part -> lostHome.filter(TransactionPart::isUncertain).isPresent() ? part.asUncertain() : part)
                     .toList();
             Set<ByteBuffer> lostKeys =
                     writers.stream().map(part -> ByteBuffer.wrap(part.key())).collect(Collectors.toSet());
-            writers.stream()
-                    .filter(part -> part.otherKeys().stream().anyMatch(key -> !lostKeys.contains(ByteBuffer.wrap(key))))
-                    .forEach(lostWriters::add);
+            for (TransactionPart part : writers) {
+                if (part.otherKeys().stream().anyMatch(key -> !lostKeys.contains(ByteBuffer.wrap(key)))) {
+                    lostWriters.add(part);
+                } else if (!part.otherKeys().isEmpty() && writers.stream().anyMatch(TransactionPart::isUncertain)) {
+                    lostWriters.add(part.asUncertain());
+                }
+            }
         }
         return lostWriters;
     }

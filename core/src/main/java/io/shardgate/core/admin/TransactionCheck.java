@@ -19,12 +19,14 @@ import java.util.function.Function;
  * The result of {@link CheckTransactions} for all shards.
  *
  * @param lostParts in the order of their attempts' times
+ * @param uncertainParts those that may be lost, in the same order
  * @param uncheckedShardIds unless this is empty, {@code lostParts} may be incomplete
  * @param watermarkMillis the attempts before this time were not checked
  * @param lacksEarlyReceipts whether trades from before the format level of receipts may follow the watermark
  */
 public record TransactionCheck(
         List<TransactionPart> lostParts,
+        List<TransactionPart> uncertainParts,
         List<Integer> uncheckedShardIds,
         long watermarkMillis,
         boolean lacksEarlyReceipts) {
@@ -38,8 +40,10 @@ public record TransactionCheck(
         while (!cursors.isEmpty()) {
             LostParts page = executor.apply(new CheckTransactions(cursors.removeFirst()));
             for (TransactionPart part : page.parts()) {
-                partsByName.putIfAbsent(
-                        new String(part.attemptId(), ISO_8859_1) + new String(part.key(), ISO_8859_1), part);
+                partsByName.merge(
+                        new String(part.attemptId(), ISO_8859_1) + new String(part.key(), ISO_8859_1),
+                        part,
+                        (first, second) -> first.isUncertain() ? second : first);
             }
             cursors.addAll(page.nextCursors());
             uncheckedShardIds.addAll(page.uncheckedShardIds());
@@ -47,6 +51,14 @@ public record TransactionCheck(
             lacksEarlyReceipts |= page.lacksEarlyReceipts();
         }
         return new TransactionCheck(
-                List.copyOf(partsByName.values()), List.copyOf(uncheckedShardIds), watermarkMillis, lacksEarlyReceipts);
+                partsByName.values().stream()
+                        .filter(part -> !part.isUncertain())
+                        .toList(),
+                partsByName.values().stream()
+                        .filter(TransactionPart::isUncertain)
+                        .toList(),
+                List.copyOf(uncheckedShardIds),
+                watermarkMillis,
+                lacksEarlyReceipts);
     }
 }

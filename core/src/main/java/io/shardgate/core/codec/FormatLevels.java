@@ -43,6 +43,9 @@ public final class FormatLevels {
     /** The first level at which a target skips the sequences of the writes that may follow a handoff, and that it has not received. */
     public static final int UNIQUE_HANDOFF_SEQUENCES = 5;
 
+    /** The first level at which the range of a forced recovery names its cluster. An earlier release would drop that field. */
+    public static final int RECOVERY_CLUSTER_IDS = 5;
+
     /** The first level with key locks, intents and decisions. */
     public static final int TRANSACTIONS = 4;
 

@@ -409,7 +409,7 @@ public sealed interface ControlMessage extends Message {
             @Tag(10) long scannedKeyCount,
             @Tag(11) List<SequenceRange> lostRanges,
             @Tag(20) boolean isTrimPending,
-@Tag(760) long restartSequence) {
+            @Tag(760) long restartSequence) {
         public ShardReport(
                 ShardRoute route,
                 boolean isServed,
@@ -434,7 +434,8 @@ public sealed interface ControlMessage extends Message {
                     move,
                     scannedKeyCount,
                     lostRanges,
-                    false, 0);
+                    false,
+                    0);
         }
 
         public ShardReport withLostRanges(List<SequenceRange> ranges) {
@@ -450,7 +451,8 @@ public sealed interface ControlMessage extends Message {
                     move,
                     scannedKeyCount,
                     ranges,
-                    isTrimPending, restartSequence);
+                    isTrimPending,
+                    restartSequence);
         }
     }
 }

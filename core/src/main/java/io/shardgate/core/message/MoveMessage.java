@@ -172,7 +172,8 @@ public sealed interface MoveMessage extends Message {
             @Tag(15) MoveIdentity move,
             @Tag(3) long sequence,
             @Tag(4) List<byte[]> finalWrites,
-            @Tag(760) long restartSequence) implements MoveMessage {
+            @Tag(760) long restartSequence)
+            implements MoveMessage {
         public HandoffNotice(MoveIdentity move, long sequence, List<byte[]> finalWrites) {
             this(move, sequence, finalWrites, 0);
         }
@@ -199,9 +200,11 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) long last,
             @Tag(4) boolean isRestart,
             // The time of a forced recovery from format level 4 on, and otherwise 0.
-            @Tag(10) long recoveryTimeMillis) {
+            @Tag(10) long recoveryTimeMillis,
+            // From format level 5 on, the cluster whose operator has accepted the loss, and otherwise 0.
+            @Tag(760) long clusterId) {
         public SequenceRange(long firstRefused, long first, long last, boolean isRestart) {
-            this(firstRefused, first, last, isRestart, 0);
+            this(firstRefused, first, last, isRestart, 0, 0);
         }
 
         /** Returns the empty range by which a child continues its parent's {@code lastSequence} without a write. */

@@ -79,7 +79,8 @@ final class DataCommands {
 
     void addSessionCommand(byte[][] arguments, CommandParser parser, boolean isResp3) {
 
-        SessionOptions session = SessionOptions.parseOptions(arguments, router.getClusterId());
+        SessionOptions session =
+                SessionOptions.parseOptions(arguments, router.getClusterId()).startIfUnused(router.getStartSummary());
         DataCommand command = parser.parseCommand(arguments, session.commandIndex());
         client.checkAccess(command.isWrite());
         if (command.needsRequestId() && session.requestId() == null) {
@@ -131,7 +132,8 @@ final class DataCommands {
                 collector.origin,
                 client.getClientHash(),
                 pending.deadlineNanos,
-                session == null ? null : session.token());
+                session == null ? null : session.token(),
+                false);
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH

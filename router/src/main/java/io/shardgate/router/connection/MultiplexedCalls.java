@@ -9,6 +9,7 @@ import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
 import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -75,6 +76,7 @@ final class MultiplexedCalls {
     private final StallGuard stallGuard;
     private final Set<Integer> announcedShardIds = new HashSet<>();
     private int announcedPoolCount = 1;
+    private long announcedStartSummary = SessionSummaries.INITIAL;
     private boolean isFragmenting;
     private boolean hasDeadlines;
     private boolean supportsPools;
@@ -132,11 +134,20 @@ final class MultiplexedCalls {
 
     /** Returns the reply of {@code MULTIPLEX}. */
     byte[] encodeHandshake(MultiplexOptions options) {
-        RespWriter reply = new RespWriter()
+        RespWriter reply = announceStartSummary(new RespWriter())
                 .writeArrayHeader(options.supportsPools() ? 3 : 2)
                 .writeInteger(router.getClusterId())
                 .writeInteger(router.getPools().getPool(0).shardCount());
         return (options.supportsPools() ? announcePools(reply) : reply).toByteArray();
+    }
+
+    /** Writes a push if the summary of a new session has risen. A client needs it before its first call, and after {@code BADTOKEN}. */
+    private RespWriter announceStartSummary(RespWriter output) {
+        if (supportsEntries && router.getStartSummary() > announcedStartSummary) {
+            announcedStartSummary = router.getStartSummary();
+            output.writePushHeader(2).writeBulkString("start").writeInteger(announcedStartSummary);
+        }
+        return output;
     }
 
     private RespWriter announcePools(RespWriter output) {
@@ -328,7 +339,8 @@ final class MultiplexedCalls {
                         client.getInfo()),
                 client.getClientHash(),
                 clientDeadlineNanos,
-                entries.participantEntries());
+                entries.participantEntries(),
+                !supportsEntries);
     }
 
     /** A call's entry covers only the slot of its first key, and only if the client folds it after a transaction and follows splits. */
@@ -372,10 +384,13 @@ final class MultiplexedCalls {
     }
 
     /** The numbers are bulk strings, because some parsers round a large integer in a push. */
-    private void announceParticipants(long callId, List<CallResult.Participant> participants) {
-        if (!supportsTransactions || participants.isEmpty()) {
+    private void announceParticipants(long callId, List<CallResult.Participant> allParticipants) {
+        if (!supportsTransactions || allParticipants.isEmpty()) {
             return;
         }
+        List<CallResult.Participant> participants = allParticipants.stream()
+                .filter(participant -> supportsEntries || participant.shardId() != SessionSummaries.ENTRY_ID)
+                .toList();
         RespWriter push = new RespWriter()
                 .writePushHeader(2)
                 .writeBulkString("participants")
@@ -383,8 +398,12 @@ final class MultiplexedCalls {
                 .writeBulkString(Long.toString(callId));
         for (CallResult.Participant participant : participants) {
             int shardId = participant.shardId();
-            announceShard(shardId);
-            push.writeBulkString(Integer.toString(isFolding(shardId) ? ShardIds.getRootId(shardId) : shardId))
+            boolean isShard = shardId != SessionSummaries.ENTRY_ID;
+            if (isShard) {
+                announceShard(shardId);
+            }
+            push.writeBulkString(
+                            Integer.toString(isShard && isFolding(shardId) ? ShardIds.getRootId(shardId) : shardId))
                     .writeBulkString(Long.toString(participant.sequence()));
         }
         channel.writeBytes(push.toByteArray());
@@ -406,7 +425,7 @@ final class MultiplexedCalls {
             return;
         }
         prefixWriter.truncateOutput(0);
-        channel.writeBytes(prefixWriter
+        channel.writeBytes(announceStartSummary(prefixWriter)
                 .writeArrayHeader(3)
                 .writeInteger(callId)
                 .writeInteger(newSequence)
@@ -486,7 +505,7 @@ final class MultiplexedCalls {
                 participants = new ArrayList<>(participants);
                 participants.add(new CallResult.Participant(
                         Math.max(shardId, result.shardId()),
-                        tokenSequence == NO_SEQUENCE
+                        tokenSequence == NO_SEQUENCE || isDefaultEntry()
                                 ? result.committedSequence()
                                 : FoldedSequences.unfoldSequence(tokenSequence)));
                 dropsEntries = true;
@@ -497,8 +516,14 @@ final class MultiplexedCalls {
             writeReply(callId, CallSequences.encodeSequence(entry, supportsTransactions && dropsEntries), reply);
         }
 
+        /** A client keeps its summary whatever the reply. */
+        private boolean isDefaultEntry() {
+            return supportsEntries && FoldedSequences.lacksSequence(tokenSequence);
+        }
+
         private boolean isCommandErrorOnEntry(CallResult result) {
             return tokenSequence != NO_SEQUENCE
+                    && !isDefaultEntry()
                     && result.isError()
                     && (result.sequence() != NO_SEQUENCE || result.status() == CallResult.Status.EXECUTED);
         }

@@ -31,4 +31,11 @@ record SessionOptions(SessionToken token, byte @Nullable [] requestId, boolean i
         }
         throw new CommandException(Arguments.formatArityError("session"));
     }
+
+    /** Gives an unused token the summary of a session that begins now. */
+    SessionOptions startIfUnused(long startSummary) {
+        return token.isUnused()
+                ? new SessionOptions(token.withSummary(startSummary), requestId, isFresh, commandIndex)
+                : this;
+    }
 }

@@ -5,6 +5,7 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.dispatch.CallResult;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +37,9 @@ final class SessionReplies {
                 newToken = newToken.foldOtherEntries(result.shardId());
             }
             for (CallResult.Participant participant : result.participants()) {
-                newToken = newToken.addParticipant(participant.shardId(), participant.sequence());
+                newToken = participant.shardId() == SessionSummaries.ENTRY_ID
+                        ? newToken.addSummary(participant.sequence(), result.shardId())
+                        : newToken.addParticipant(participant.shardId(), participant.sequence());
             }
         }
         return newToken;

@@ -5,7 +5,9 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.ShardIds;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ public record CallResult(
         int shardId,
         List<Participant> participants,
         long committedSequence) {
-    /** The sequence at which a transaction has read or locked a shard. */
+    /** The sequence at which a transaction has read or locked a shard, or the {@linkplain SessionSummaries summary} of a stored reply. */
     public record Participant(int shardId, long sequence) {}
 
     /** The {@code transactionSequence} of the result of a transaction on several slots. */
@@ -90,7 +92,11 @@ public record CallResult(
     }
 
     public boolean hasUnknownParticipant() {
-        return status == Status.DUPLICATE && participants.stream().anyMatch(participant -> participant.sequence() == 0);
+        return !participants.isEmpty()
+                && participants.stream()
+                        .anyMatch(participant -> participant.shardId() == SessionSummaries.ENTRY_ID
+                                ? participant.sequence() == SessionSummaries.UNKNOWN_SHARDS
+                                : status == Status.DUPLICATE && participant.sequence() == 0);
     }
 
     /** Returns whether the reply is the result of an earlier write, which needs at least a folded entry. */
@@ -144,6 +150,13 @@ public record CallResult(
     public CallResult withReply(byte[] newReply) {
         return new CallResult(
                 status, newReply, sequence, transactionSequence, shardId, participants, committedSequence);
+    }
+
+    /** Returns this result of a stored transaction, with a {@code summary} for the parts that its participants may not cover. */
+    public CallResult withSummary(long summary) {
+        List<Participant> allParticipants = new ArrayList<>(participants);
+        allParticipants.add(new Participant(SessionSummaries.ENTRY_ID, summary));
+        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId, allParticipants, committedSequence);
     }
 
     /** Returns this result of a home as that of its whole transaction. {@code partResults} are those of its reads or votes. */

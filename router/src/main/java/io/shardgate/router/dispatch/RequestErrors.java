@@ -1,6 +1,7 @@
 package io.shardgate.router.dispatch;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.router.dispatch.CallResult.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class RequestErrors {
             "not executed, because the shard's group is out of disk space; delete data, move shards or enlarge the volumes");
     private static final CallResult BAD_TOKEN =
             CallResult.createError(Status.BADTOKEN, "the token is ahead of the shard; use NEW");
+    private static final CallResult UNREPORTED_ENTRY = CallResult.createError(
+            Status.BADTOKEN,
+            "a participant's shard has had a forced recovery, and the call lacks the session's entry for it; upgrade the client library, or send MULTIPLEX ENTRIES");
     static final CallResult REFUSED_ID_TIME = CallResult.createError(
             Status.TIMEOUT, "the shard refused the request ID's time after a send with an unknown outcome");
 
@@ -77,10 +81,11 @@ final class RequestErrors {
     }
 
     /** Returns the error of a refusal that the router does not retry, or null. */
-    static @Nullable CallResult findFinalError(RefusalReason reason, boolean isOrdered) {
+    static @Nullable CallResult findFinalError(RefusalReason reason, RoutedRequest request) {
         return switch (reason) {
-            case BAD_TOKEN -> BAD_TOKEN;
-            case THROTTLED -> isOrdered ? null : THROTTLED;
+            case BAD_TOKEN ->
+                FoldedSequences.isUnreported(request.shardRequest.tokenSequence()) ? UNREPORTED_ENTRY : BAD_TOKEN;
+            case THROTTLED -> request.isOrdered ? null : THROTTLED;
             case NO_SPACE -> NO_SPACE;
             default -> null;
         };

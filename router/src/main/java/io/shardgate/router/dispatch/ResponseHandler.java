@@ -167,7 +167,7 @@ public final class ResponseHandler {
         if (reason == RefusalReason.OVERLOADED && !request.isLarge()) {
             node.recordOverload(request.isWrite);
         }
-        CallResult finalError = RequestErrors.findFinalError(reason, request.isOrdered);
+        CallResult finalError = RequestErrors.findFinalError(reason, request);
         boolean mayShed = !request.isOutcomeUnknown && !dispatcher.shouldResendAfterWait(request, node.group, nowNanos);
         if (!request.isOutcomeUnknown && finalError != null) {
             dispatcher.completeRequest(request, finalError, nowNanos);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param clientHash equal for all connections of one client, on every router
  * @param clientDeadlineNanos the time after which the client no longer waits, at most {@code deadlineNanos}. The request is
  *     not started later, but no promise depends on that
- * @param participantEntries the session's entries for the other slots of a transaction, or null if the client has sent none
+ * @param participantEntries the session's entries for the other slots of a transaction, or null if it has none
+ * @param hasUnreportedEntries whether the client has no way to send those entries
  */
 public record ShardRequest(
         int shardId,
@@ -33,7 +34,8 @@ public record ShardRequest(
         @Nullable RequestOrigin origin,
         int clientHash,
         long clientDeadlineNanos,
-        @Nullable SessionToken participantEntries) {
+        @Nullable SessionToken participantEntries,
+        boolean hasUnreportedEntries) {
     public ShardRequest {
         // The session's entry does not cover a write whose reply was lost.
         isFresh |= command.type() == CommandType.GETREPLY;
@@ -63,7 +65,8 @@ public record ShardRequest(
                 origin,
                 clientHash,
                 clientDeadlineNanos,
-                null);
+                null,
+                false);
     }
 
     /** Returns a fresh read or a write of the router itself. */

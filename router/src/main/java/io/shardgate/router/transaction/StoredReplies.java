@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.CommitCommands;
@@ -58,8 +59,17 @@ final class StoredReplies {
                 request.command().arguments()[2],
                 result,
                 callback,
-                current -> callback.accept(
-                        current.isError() && !UpgradeErrors.isUpgradeError(current.reply()) ? current : result));
+                current -> callback.accept(completeWithoutVotes(result, current)));
+    }
+
+    /** Any shard may be a participant, unless the home shows that the record is of no transaction from before the stored votes. */
+    private static CallResult completeWithoutVotes(CallResult result, CallResult votesRead) {
+        if (Arrays.equals(votesRead.reply(), RespValues.NULL)) {
+            return result;
+        }
+        return votesRead.isError() && !UpgradeErrors.isUpgradeError(votesRead.reply())
+                ? votesRead
+                : result.withSummary(SessionSummaries.UNKNOWN_SHARDS);
     }
 
     /** {@code fallback} runs instead of {@code callback} if the record's votes are unknown. It gets the result of a fresh read of the home. */
@@ -72,7 +82,9 @@ final class StoredReplies {
         DataCommand read =
                 CommitCommands.createVotesRead(requireNonNull(request.command().findFirstKey()), requestId);
         context.submitPart(request, read, home -> {
-            if (home.isError() || Arrays.equals(home.reply(), RespValues.NULL)) {
+            if (home.isError()
+                    || Arrays.equals(home.reply(), RespValues.NULL)
+                    || Arrays.equals(home.reply(), RespValues.EMPTY_ARRAY)) {
                 fallback.accept(home);
                 return;
             }
@@ -112,13 +124,15 @@ final class StoredReplies {
         PartResults.collectResults(
                 votes.size(),
                 (receiver, index) -> checkPart(request, votes.get(index), receiver),
-                parts -> context.submitPart(
-                        request,
-                        read,
-                        current -> callback.accept(
-                                current.isError()
-                                        ? unchecked
-                                        : current.withReply(home.reply()).asTransactionResult(parts))));
+                parts -> context.submitPart(request, read, current -> {
+                    CallResult result = current.isError()
+                            ? unchecked
+                            : current.withReply(home.reply()).asTransactionResult(parts);
+                    // The entry of an unchecked part may be evicted, and its loss may precede the session.
+                    boolean isChecked =
+                            !current.isError() && parts.stream().noneMatch(part -> part.status() == Status.DUPLICATE);
+                    callback.accept(isChecked ? result : result.withSummary(SessionSummaries.UNKNOWN_START));
+                }));
     }
 
     /** Raises the part to its shard's current sequence if the shard accepts the vote and the entry, because it refuses an older open-ended entry. */
@@ -143,15 +157,21 @@ final class StoredReplies {
     }
 
     private CallResult createUncheckedPart(ShardRequest request, StoredVote vote) {
-        long entry = FoldedSequences.mergeSequences(
-                findEntry(request, vote), FoldedSequences.foldSequence(vote.prepareSequence()));
+        long entry = mergeEntry(findEntry(request, vote), FoldedSequences.foldSequence(vote.prepareSequence()));
         SessionToken entries = request.participantEntries();
         if (entries != null) {
             // If this router has missed a split, the part replaces the parent's entry, which also serves the sibling.
-            entry = FoldedSequences.mergeSequences(entries.getInheritedSequence(findShardId(vote)), entry);
+            entry = mergeEntry(entries.getInheritedSequence(findShardId(vote)), entry);
         }
         return new CallResult(
                 Status.DUPLICATE, RespValues.NULL, FoldedSequences.unfoldSequence(entry), 0, findShardId(vote));
+    }
+
+    /** An entry without a sequence is no stricter than a vote, unless the cluster has had a forced recovery. */
+    private long mergeEntry(long sessionEntry, long voteEntry) {
+        return FoldedSequences.lacksSequence(sessionEntry) && !context.routes().hasHadRecovery()
+                ? voteEntry
+                : FoldedSequences.mergeSequences(sessionEntry, voteEntry);
     }
 
     private long findEntry(ShardRequest request, StoredVote vote) {

@@ -4,6 +4,7 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -91,7 +92,11 @@ record TransactionContext(
         if (pools.computeClusterSlot(key) == pools.computeClusterSlot(homeKey)) {
             return transaction.tokenSequence();
         }
-        return findParticipantEntry(transaction, computeShardId(key), Slots.computeSlot(key));
+        int shardId = computeShardId(key);
+        if (transaction.hasUnreportedEntries() && shardId != computeShardId(homeKey)) {
+            return FoldedSequences.createUnreportedEntry(routes.getClusterId());
+        }
+        return findParticipantEntry(transaction, shardId, Slots.computeSlot(key));
     }
 
     long findParticipantEntry(ShardRequest transaction, int shardId, int slot) {

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.protocol.ErrorCode;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitCommands.Attempt;
 import io.shardgate.protocol.command.CommitDecision;
@@ -159,6 +160,6 @@ final class WriteTransaction {
             int shardId = attempts.context.computeShardId(plan.getKey(partIndex));
             votes.add(new CallResult(Status.DUPLICATE, result.reply(), 0, 0, shardId));
         }
-        return result.asTransactionResult(votes);
+        return result.asTransactionResult(votes).withSummary(SessionSummaries.UNKNOWN_START);
     }
 }

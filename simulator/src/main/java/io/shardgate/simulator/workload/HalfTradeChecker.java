@@ -8,6 +8,7 @@ import io.shardgate.core.admin.TransactionCheck;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.topology.TransactionPart;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -77,6 +78,12 @@ final class HalfTradeChecker implements NetworkObserver {
         checks.getLast()
                 .lostParts()
                 .forEach(part -> listedTrades.add(tradesByAttemptId.get(new String(part.attemptId(), US_ASCII))));
+        for (TransactionPart part : checks.getLast().uncertainParts()) {
+            Trade trade = tradesByAttemptId.get(new String(part.attemptId(), US_ASCII));
+            if (!tradesBeforeReceipts.contains(trade)) {
+                throw new InvariantViolation("HalfDoneTradesAreListed", "a part of " + trade + " is uncertain");
+            }
+        }
         for (Trade trade : ledger.trades) {
             Set<String> counts = trade.listTraders().stream()
                     .map(trader ->

@@ -2,6 +2,7 @@ package io.shardgate.storage.recovery;
 
 import io.shardgate.commands.transaction.Receipts;
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.ReceiptMessage;
 import io.shardgate.core.message.ReceiptMessage.ReceiptExpiry;
 import io.shardgate.core.message.ReceiptMessage.ReceiptLookup;
@@ -49,11 +50,17 @@ public final class ReceiptService {
                 });
             case ReceiptLookup lookup ->
                 findShard(lookup.shardId()).ifPresent(shard -> {
-                    LostRanges lostRanges = new LostRanges(shard.getLostRanges());
+                    List<SequenceRange> ranges = shard.getLostRanges();
+                    LostRanges lostRanges = new LostRanges(ranges);
                     List<TransactionPart> parts = lookup.parts().stream()
                             .filter(part -> isPossiblyLost(part, lostRanges))
                             .toList();
-                    sendPage(coordinator, lookup.queryId(), shard, rows -> Receipts.listMissingParts(rows, parts));
+                    sendPage(
+                            coordinator,
+                            lookup.queryId(),
+                            shard,
+                            rows -> Receipts.listMissingParts(
+                                    rows, parts, sequence -> LostRanges.isSequenceSkipped(ranges, sequence)));
                 });
             case ReceiptExpiry expiry ->
                 requests.findRetentionStartMillis()

@@ -41,7 +41,9 @@ public final class RestartSkips {
         ShardReplica replica = shard.getReplica();
         long lastSequence = replica.getAppendedSequence();
         byte[] payload = ShardWrite.encodeRestartSkip(
-                shard.getShardId(), lastSequence, ClockSequences.computeNextSequence(lastSequence + 2, restartSequence));
+                shard.getShardId(),
+                lastSequence,
+                ClockSequences.computeNextSequence(lastSequence + 2, restartSequence));
         replica.appendWrite(ShardWrite.decodePayload(payload), primary.appendEntry(payload));
     }
 }

@@ -31,7 +31,8 @@ public final class LostRanges implements LostHistory {
         if (FoldedSequences.isFolded(sequence)) {
             return ranges.stream()
                     .anyMatch(range -> !range.isRestart()
-                            && FoldedSequences.precedesRecovery(sequence, range.last(), range.recoveryTimeMillis()));
+                            && FoldedSequences.precedesRecovery(
+                                    sequence, range.last(), range.recoveryTimeMillis(), range.clusterId()));
         }
         for (int i = ranges.size() - 1;
                 i >= 0 && sequence > 0 && sequence <= ranges.get(i).last();
