@@ -70,5 +70,5 @@ Cleanups and conversions used to precede the skip, and now follow it.
 
 **Cost.** After a shard's first failover its sequences have 16 digits, so a token holds about 40 shards instead of 60 to 90. Each failover adds one range of about 30 bytes to each shard that is then written.
 
-**What remains.** A target that activates without the last unacknowledged writes of a handoff reuses their sequences, so the writes after a `Handoff` in an uncertain log are treated as before.
+**What remains.** A target that activated without the last unacknowledged writes of a handoff reused their sequences, [until level 5](bugs/handoff-tail-reuses-sequences.md).
 A skip by the source's successor would make its store look more recent than the target's, and one in every move would add a range for each. Level 3 is unchanged too, because a coordinator of 0.2.0 may have appointed the missed term.

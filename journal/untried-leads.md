@@ -7,7 +7,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Router | Thousands of paused clients that have written may fill the credit pool with what no eviction frees: queued input, and finished replies behind a started command. |
 | Trades | Beside locks of 400 ms, a write of two keys is overtaken about three times. With other seeds, the schedule of `TradeStarvationTest.requestForBothKeysEndsBesideTheTradesOfADistantRouter` exceeds its 1.9 s in 6 of 25 runs, by up to 0.5 s (seen in the simulator). |
-| Tokens | A connection's first call after `pool add` carries no entry of the new pool, so a resumed session may miss a forced recovery there. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
 | Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
 | Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |

@@ -13,7 +13,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
 - [A router gave an erased reply to a call that had joined its original](joined-call-returns-erased-reply.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
-- [An evicted entry hides a lost write (open)](evicted-entry-hides-lost-write.md)
+- [An evicted entry hid a lost write](evicted-entry-hides-lost-write.md)
 - [A request ID from the future could not be cancelled](future-request-id-cannot-be-cancelled.md)
 - [A forced recovery refused the folded entry of a kept write (partly open)](kept-write-refused-after-fold.md)
 - [A router's clock hid a forced recovery from a client without `SPLITS`](router-clock-hides-recovery.md)
@@ -274,6 +274,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [One failure at the start of a replacement needed a forced recovery](failure-as-a-replacement-begins.md)
 - [A forced recovery duplicated a traded item, and nothing reported it](half-done-trade-is-not-named.md)
 - [A forced recovery from a clone dropped writes that its holder had logged](clone-missed-writes-with-unsaved-commit.md)
+- [A forced recovery dropped the writes that followed a move's switch](handoff-tail-reuses-sequences.md)
 - [No command recovered the last of three hosts](lone-survivor-recovery.md)
 - [One lost disk together with damaged stores](lost-disk-and-stores.md)
 - [After an upgrade from 0.1.0, a move needed a second recovery](lost-handoff-of-format-1.md)

@@ -11,8 +11,9 @@
 A home was still listed wrongly if its group deleted the decision at level 4 after the participant's group had reached level 5. `TXNRESOLVE` now carries a sequence at which the home had the decision: that of the
 decide command, or of the query. A node of 0.3.0 refuses the further argument, and the router repeats the command without it, so no router needs to know the level.
 
-**Not covered.** A part that finished at level 4 is still listed if the recovery could not prove the survivor's last writes, or if the trade has three sides and its home is lost. Neither has a test.
+A part that finished at level 4 was still listed if the recovery could not prove the survivor's last writes, or if the trade had three sides and its home was lost. No row tells whether such a part was applied or aborted.
+A shard's marker now has the sequence from which its trades have receipts. An earlier part without a row is reported as *uncertain*, unless its sequence was skipped or its intent remains.
 
-**Cost.** One field in the messages of level 5, and a second round trip for each resolution on a node of 0.3.0.
+**Cost.** The operator must decide an uncertain trade. One field in the messages of level 5, and a second round trip for each resolution on a node of 0.3.0.
 
 **Test.** `TradeCheckAfterUpgradeTest`.

@@ -1,4 +1,4 @@
-# An evicted entry hides a lost write (open)
+# An evicted entry hid a lost write
 
 **Found by** a review of the limits, which had listed it without a proof. Release 0.3.0 has it too.
 
@@ -6,14 +6,25 @@
 
 **Cause.** 512 bytes cannot hold an entry for each shard, and a shard cannot refuse a missing one.
 
-**No fix yet.** A token can only keep a summary that refuses too much. These were worked out on paper, and none was built:
-
-| Summary, for each shard without an entry | Problem |
+| Summary, for each shard without an entry | Result |
 |---|---|
 | Open-ended at the lowest evicted sequence | Shards' sequences are not comparable. Every large session would be refused on a shard that was ever recovered, and so on each shard of a restored cluster. |
 | The [time of the next recovery](router-clock-hides-recovery.md), as of the eviction | Misses a recovery between the write and the eviction |
-| That time as of the session's start | Sound. But every token of a recovered cluster needs a field for it, and the format has none: earlier routers, libraries and `import` would take a reserved shard ID for a shard. The libraries need the time too. |
+| **That time as of the session's start** | Chosen. Nodes already refuse such an entry after any later recovery. |
 
-The libraries now keep the ancestors of an evicted child open-ended, which covers that child.
+**Fix.** `SessionSummaries`. The summary is the entry of the highest shard ID, which routers and libraries of 0.3.0 carry like any other. A token omits it until its first eviction, unless the session began after a recovery.
+Libraries get the time in a push, and send the summary beside a call's entries. An ID below 16,384 would suit release 0.2.0 too, but in a cluster with that shard an earlier router would take the older of two entries.
 
-**Test.** `TradeRecoveryTest.tokenThatHasEvictedTheShardOfALostWriteIsRefused`, an expected failure.
+A stored reply can show a write that was lost before the session began. If the router cannot check such a participant, it lowers the session's time to 0.
+
+The same summary ends a suspected bug: a library's first call to a new pool carried no entry, although its imported token had one.
+
+**Cost.** 14 bytes of a token's capacity. A session that has evicted a shard gets one `BADTOKEN` from any recovery of a shard without an entry, even one that it has never used. A merge drops the entries that such a token lacks.
+Beside a coordinator of 0.3.0, the time is unknown, so past recoveries and restores count too. Release 0.2.0 refuses a token with a summary. A recovery below level 4 has no time, and is not covered.
+
+**Test.** `TradeRecoveryTest`, `SessionTokenTest`, `EarlierClientTest.summaryOfACallIsRefusedOnlyByALaterRecovery`, `clients/testdata/call-scenarios.txt`.
+
+## Earlier libraries (open)
+
+They evict silently. In one run, a session has written a shard and evicted its entry. In the other, the session is new. After a recovery has lost that write, both send `CALL 1 -1 0 "" GET key` on a new connection. The first
+needs `BADTOKEN`, and the second a result, or no such library could use the shard again. Nobody has tried to refute this. `EarlierClientTest.callWithoutAnEntryIsRefusedAfterALostWrite` is an expected failure.

@@ -9,9 +9,11 @@
 **Fix.** Each part carries the entry of its slot. A `CALL` had one sequence, so the option `ENTRIES` adds the others. The libraries fall back on older routers.
 Comparing the pushed participants in the client was rejected, because they follow the commit.
 
-The libraries of 0.3.0 send the same call whether or not their session has a lost entry for a participant, so no router can refuse only the first. That stays open (`EarlierClientTest`): a router could refuse
-all their trades on a shard that was ever recovered, but that would stop them for good in every restored cluster.
+The libraries of 0.3.0 send the same call whether or not their session has a lost entry for a participant, so no router can refuse only the first. The router therefore refuses both, with an error that names the upgrade.
+Refusing them on every shard that was ever recovered would stop their trades in each restored cluster. So from level 5, a lost range names the cluster whose operator has accepted the loss, and only that cluster refuses.
 
-**Cost.** One option of `MULTIPLEX`, and one more round trip to connect to a router of 0.3.0.
+A `BADTOKEN` could also push a marked entry, with which the retry would pass. That was not built: a game that opens a new session after the error would never succeed, and a merge could join the mark with a lost entry.
 
-**Test.** `TradeRecoveryTest.participantRefusesTheTokenOfALostWrite`, `TokenEntriesTest`, `clients/testdata/call-scenarios.txt`.
+**Cost.** One option of `MULTIPLEX`, and one more round trip to connect to a router of 0.3.0. After a forced recovery, an earlier library cannot trade with a participant in a recovered shard until it is upgraded.
+
+**Test.** `TradeRecoveryTest.participantRefusesTheTokenOfALostWrite`, `EarlierClientTest`, `TokenEntriesTest`, `clients/testdata/call-scenarios.txt`.

@@ -22,3 +22,6 @@ the vote and the session's entry. An exact entry would need no question, but wou
 
 **Below level 5.** The simulator's seeds with an upgrade then showed that a retry whose participants did vote still recorded those new votes, and so hid the loss. It now always records sequence 0.
 That costs a `BADTOKEN` on a participant that has ever been recovered. `TradeRetryBeforeUpgradeTest` shows it.
+
+`GETREPLY` and `CANCELREQUEST` do not know the keys of such a trade. The home now reports a record that may be one: the result of a `TXN` from before its first trade with receipts. Every other shard then counts as a participant,
+through the session's [summary](evicted-entry-hides-lost-write.md). That costs such a session one `BADTOKEN` on a shard that was ever recovered or restored, and makes the later reads of its connection fresh. The same test class shows it.

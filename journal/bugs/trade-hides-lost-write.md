@@ -18,6 +18,6 @@ push with the participants. A read-only transaction folds entries during an upgr
 **Gain.** A missing entry had made every reply of a shard with a past transaction drop the others, so a session that alternated between two such shards read fresh
 forever. A folded entry keeps its sequence, so only a later transaction folds the others.
 
-**Not covered.** An entry that a full token evicts, or that `TOKENMERGE` omits, is still missing.
+**Covered later.** An entry that a full token [evicts](evicted-entry-hides-lost-write.md), or that `TOKENMERGE` [omits](dropped-entry-hides-lost-write.md).
 
 **Tests.** `TradeRecoveryTest`, `SessionEntriesTest`, `clients/testdata/call-scenarios.txt`.
