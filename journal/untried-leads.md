@@ -6,11 +6,9 @@ Independent model testers and fixers noted these from reading the code. None has
 |---|---|
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Router | Thousands of paused clients that have written may fill the credit pool with what no eviction frees: queued input, and finished replies behind a started command. |
-| Trades | Beside locks of 400 ms, a write of two keys is overtaken about three times. With other seeds, the schedule of `TradeStarvationTest.requestForBothKeysEndsBesideTheTradesOfADistantRouter` exceeds its 1.9 s in 6 of 25 runs, by up to 0.5 s (seen in the simulator). |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
 | Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
 | Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
-| Recovery | During a split, `group recover --dry-run` predicted a loss for both children in 2 of 8 runs, although the recovery lost nothing (seen). |
 | Epoch | With five external coordinators, unlisted witnesses that answer first may end the epoch. A fault just after `cluster upgrade`, and an ensemble that is restored backward and then forward, are untested. |
 | Epoch | Two failovers with an external ZooKeeper took about 16 s on an overloaded host (seen). |
 
@@ -26,4 +24,4 @@ These checks are weaker than they were, by the reading of independent models:
 | `OutvotedPointRestoreTest` | It runs no restore. The command's refusal is tested only with a copy's points. |
 
 These arguments that no fix exists await an independent attempt to refute them: [a copy that writes first](bugs/cluster-copy-writes-into-archive.md), a migration's unfenced replica,
-[coordinators that return to former hosts](metadata-epoch.md), and the replies that futures retain.
+[coordinators that return to former hosts](metadata-epoch.md), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).

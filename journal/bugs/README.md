@@ -17,7 +17,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A request ID from the future could not be cancelled](future-request-id-cannot-be-cancelled.md)
 - [A forced recovery refused the folded entry of a kept write (partly open)](kept-write-refused-after-fold.md)
 - [A router's clock hid a forced recovery from a client without `SPLITS`](router-clock-hides-recovery.md)
-- [A slow `CALL` that reads a changing key never succeeds (open)](slow-call-of-changing-key.md)
+- [A slow `CALL` that read a changing key never succeeded](slow-call-of-changing-key.md)
 - [After a syntax error, a library of 0.3.0 erased a folded entry](syntax-error-erases-folded-entry.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
 - [A repeated `DEL` with reordered keys ran again after `ERASETAG`](reordered-delete-after-erasure.md)

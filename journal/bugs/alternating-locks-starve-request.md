@@ -20,4 +20,15 @@ A reservation now begins with the first wait, and lasts as long as its lock. Tha
 A router then still sent a refused read to the followers first, where it reserves nothing, so locks of over 300 ms overtook it. A read that has waited that long on the primary now returns there at once,
 which puts such reads on the primary while a home is down.
 
+Beside locks of 400 ms, a write still took up to 2.7 s in 25 seeds, so the test's bound of 1.9 s held only for some. A trace showed four ways to lose the reservation:
+
+| Cause | Change |
+|---|---|
+| The resend of a refused write waited for a backoff | It returns at once, like a read |
+| The resend counted as a new arrival at its next lock | It inherits the time of the reservation |
+| A lock whose intent was not applied yet counted as overdue after 300 ms, and that guess was cached | Only a timeout that was read is cached |
+| A plain write that has waited half a second returns to its router, which checks for a closed client, up to three times | None. Its reservation would have to outlast the lock. |
+
+In 30 seeds each, a write with a request ID then took at most 0.9 s, and a plain one 1.7 s. The test now counts the trades that overtake the write.
+
 **Test.** `TradeStarvationTest`, `ReadBesideTradeLocksTest`.

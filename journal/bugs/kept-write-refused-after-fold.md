@@ -18,7 +18,7 @@ had an entry there.
 **Open.** A participant's entry stays open-ended until the session's next use of that shard, and so does one that [spans a failover](merge-with-later-token-hides-lost-write.md). An exact entry at the vote would accept a session
 whose intent survived while its decision was lost. Telling those apart needs the intents that were open at the recovery in each lost range.
 
-An independent model tester of this fix found two more cases. The participants of a read-only `TXN` could be exact, but the push has no such form yet. And a library cannot send the participants' entries with `GETREPLY`,
+An independent model tester of this fix found two more cases. The participants of a read-only `TXN` are now exact, in the push too. But a library cannot send the participants' entries with `GETREPLY`,
 so it widens its former entry, which may precede a past recovery; that case has no test.
 
 **Test.** `LosslessRecoveryTokenTest`, which has two expected failures, and `clients/testdata/call-scenarios.txt`.

@@ -240,7 +240,9 @@ class RecordingClient:
             entries.fold_entry(path)
         if may_show_transaction:
             for shard_id, sequence in call.participants:
-                entries.add_participant(list_path(shard_id), sequence, call.participant_entries.get(shard_id))
+                entries.add_participant(
+                    list_path(shard_id), get_sequence(sequence), call.participant_entries.get(shard_id)
+                )
             entries.fold_other_entries(path)
         return reply
 

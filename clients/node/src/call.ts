@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import type { Command } from "./command.js";
 import {
   COMMAND_ERROR_CODES,
@@ -82,6 +83,8 @@ export class Call {
     if (supportsEntries && this.participantEntries) {
       for (const [shardId, entry] of this.participantEntries) sequenceText += `,${shardId}=${entry}`;
     }
+    // With an ID, a later attempt may get the late result of this read.
+    if (this.retryCount > 0) this.requestId ||= `${randomBytes(8).readBigInt64BE()}`;
     const envelope = [
       "CALL",
       `${callId}`,

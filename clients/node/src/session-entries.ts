@@ -113,12 +113,17 @@ export class SessionEntries {
   }
 
   /**
-   * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most `sequence`.
-   * An entry rises to that only if the shard has accepted it, as the `sentEntry` of this call.
+   * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most `newEntry`.
+   * An entry rises to that only if the shard has accepted it, as the `sentEntry` of this call. An exact `newEntry` is that of a read.
    */
-  addParticipant(shardId: number, sequence: bigint, sentEntry: bigint | undefined): void {
-    if (sentEntry === this.getSequence(shardId)) this.replaceEntry(shardId, createOpenEndedEntry(sequence));
+  addParticipant(shardId: number, newEntry: bigint, sentEntry: bigint | undefined): void {
     const descendantIds = [...this.entries.keys()].filter((entryId) => listAncestorIds(entryId).includes(shardId));
+    if (isExact(newEntry) && descendantIds.length === 0) {
+      this.raiseEntry(shardId, newEntry, sentEntry ?? NO_SEQUENCE, this.invalidationCount);
+      return;
+    }
+    const sequence = unfoldSequence(newEntry);
+    if (sentEntry === this.getSequence(shardId)) this.replaceEntry(shardId, createOpenEndedEntry(sequence));
     for (const entryId of [...descendantIds, shardId]) this.setOpenEndedEntry(entryId, sequence);
   }
 

@@ -1,3 +1,4 @@
+import secrets
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
@@ -85,6 +86,9 @@ class Call:
         sequence = str(self._sequence if supports_entries else widen_if_exact(self._sequence))
         if supports_entries and self._participant_entries:
             sequence += "".join(f",{shard_id}={entry}" for shard_id, entry in self._participant_entries.items())
+        if self.retry_count > 0 and not self._request_id:
+            # With an ID, a later attempt may get the late result of this read.
+            self._request_id = str(secrets.randbits(63))
         envelope = (b"CALL", call_id, sequence, int(self._is_fresh), self._request_id, remaining_millis)
         # The type stub of hiredis declares a tuple of one element.
         request: bytes = pack_command(envelope + self._command.arguments)  # type: ignore[arg-type]

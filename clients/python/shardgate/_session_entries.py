@@ -103,14 +103,21 @@ class SessionEntries:
             return fold_sequence(entry.sequence, is_open_ended=entry.is_open_ended)
         return NO_SEQUENCE
 
-    def add_participant(self, shard_id: int, sequence: int, sent_entry: int | None) -> None:
+    def add_participant(self, shard_id: int, new_entry: int, sent_entry: int | None) -> None:
         """Makes the entries of all slots of a participant of the session's transaction open-ended.
 
-        Each is then at most sequence. It rises to that only if the shard has accepted it, as this call's sent_entry.
+        Each is then at most new_entry. It rises to that only if the shard has accepted it, as this call's sent_entry.
+        An exact new_entry is that of a read.
         """
+        descendant_ids = [entry_id for entry_id in self._entries if shard_id in list_ancestor_ids(entry_id)]
+        if is_exact(new_entry) and not descendant_ids:
+            self.raise_entry(
+                shard_id, new_entry, NO_SEQUENCE if sent_entry is None else sent_entry, self._invalidation_count
+            )
+            return
+        sequence = unfold_sequence(new_entry)
         if sent_entry == self.get_sequence(shard_id):
             self._entries[shard_id] = _create_open_ended_entry(sequence)
-        descendant_ids = [entry_id for entry_id in self._entries if shard_id in list_ancestor_ids(entry_id)]
         for entry_id in (*descendant_ids, shard_id):
             self._set_open_ended_entry(entry_id, sequence)
 

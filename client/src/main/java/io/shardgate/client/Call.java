@@ -191,6 +191,10 @@ final class Call<T extends @Nullable Object> {
         } else {
             writeDecimal(supportsEntries ? sequence : FoldedSequences.widenIfExact(sequence), output, digits);
         }
+        if (retryCount > 0 && requestId.length == 0) {
+            // With an ID, a later attempt may get the late result of this read.
+            requestId = Long.toString(RequestIdRandom.getGenerator().nextLong()).getBytes(US_ASCII);
+        }
         output.writeBulkString(isFresh ? TRUE : FALSE).writeBulkString(requestId);
         writeDecimal(Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())), output, digits);
         for (byte[] argument : arguments) {

@@ -9,6 +9,7 @@ import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -115,19 +116,24 @@ final class SessionEntries {
     }
 
     /**
-     * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most {@code sequence}. An entry
-     * rises to that only if the shard has accepted it, as the {@code sentEntry} of this call.
+     * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most {@code newEntry}. An entry
+     * rises to that only if the shard has accepted it, as the {@code sentEntry} of this call. An exact {@code newEntry} is that of a read.
      */
-    void addParticipant(int shardId, long sequence, long sentEntry) {
+    void addParticipant(int shardId, long newEntry, long sentEntry) {
+        List<Integer> descendantIds = IntStream.range(0, elementCount / 2)
+                .mapToObj(entryIndex -> (int) elements[2 * entryIndex])
+                .filter(entryId -> entryId != shardId && ShardIds.containsShard(shardId, entryId))
+                .toList();
+        if (FoldedSequences.isExact(newEntry) && descendantIds.isEmpty()) {
+            raiseEntry(shardId, newEntry, sentEntry, invalidationCount);
+            return;
+        }
+        long sequence = FoldedSequences.unfoldSequence(newEntry);
         if (sentEntry != NO_SEQUENCE && sentEntry == getSequence(shardId)) {
             int index = moveEntryToEnd(shardId);
             elements[index + 1] = sequence;
         }
-        IntStream.range(0, elementCount / 2)
-                .mapToObj(entryIndex -> (int) elements[2 * entryIndex])
-                .filter(entryId -> ShardIds.containsShard(shardId, entryId))
-                .toList()
-                .forEach(entryId -> setOpenEndedEntry(entryId, sequence));
+        descendantIds.forEach(entryId -> setOpenEndedEntry(entryId, sequence));
         setOpenEndedEntry(shardId, sequence);
     }
 

@@ -303,10 +303,11 @@ public final class SessionToken {
 
     /**
      * Makes the entries of all slots of a transaction's participant open-ended, because its part takes effect at an unknown sequence after
-     * {@code sequence}. That replaces the shard's entry, so it must be lower, or from a request that has carried the entry.
+     * {@code sequence}. That replaces the shard's entry, so it must be lower, or from a request that has carried the entry. An exact
+     * {@code sequence} stays exact.
      */
     public SessionToken addParticipant(int shardId, long sequence) {
-        long entry = FoldedSequences.foldSequence(sequence);
+        long entry = FoldedSequences.isExact(sequence) ? sequence : FoldedSequences.foldSequence(sequence);
         SessionToken token = raiseEntry(shardId, entry);
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             int entryId = (int) readVarint(offset);

@@ -7,6 +7,7 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
@@ -54,6 +55,35 @@ class EarlierClientTest extends RecoveryFixture {
                 .hasToString("[1, [traded, traded]]");
     }
 
+    /** A library of 0.3.0 has imported the token of the other test. */
+    @Test
+    void entryFromAClientWithoutTransactionsCoversItsTradeInACall() {
+        long entry = getNewEntry(runCall("MULTIPLEX POOLS", "-1 0 first SET " + key + " old"));
+        stopReplicationTo(scenario.getAsyncFollower(0));
+        runCall("MULTIPLEX POOLS", "-1 0 trade " + formatTrade());
+
+        for (int readIndex = 0; readIndex < 10; readIndex++) {
+            assertThat(runCall("MULTIPLEX POOLS TRANSACTIONS SPLITS", entry + " 0  GET " + key)
+                            .getElement(2))
+                    .hasToString("traded");
+        }
+    }
+
+    /** The library has evicted the entry of its write. */
+    @Test
+    @ExpectedFailure("the read of a session with a lost write")
+    void callWithoutAnEntryIsRefusedAfterALostWrite() {
+        String handshake = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        runCall(handshake, "-1 0 lost INCR " + key);
+        recoverFrom(survivor, lag);
+
+        assertThat(runCall(handshake, "-1 0  GET " + key).getElement(2))
+                .as("the read of a session with a lost write")
+                .matches(Reply::isError);
+    }
+
     @Test
     void summaryOfACallIsRefusedOnlyByALaterRecovery() {
         recoverFrom(scenario.getAsyncFollower(0), () -> {});
@@ -65,7 +95,7 @@ class EarlierClientTest extends RecoveryFixture {
 
     private Reply readWithSummary(long summary) {
         String entries = "-1," + SessionSummaries.ENTRY_ID + "=" + SessionSummaries.markEviction(summary);
-        return runCall("MULTIPLEX TRANSACTIONS SPLITS ENTRIES", entries + " 0 read GET " + key)
+        return runCall("MULTIPLEX TRANSACTIONS SPLITS ENTRIES", entries + " 0  GET " + key)
                 .getElement(2);
     }
 

@@ -6,7 +6,6 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Commands whose execution outlasts the router's timeout. A stalled worker lane makes an execution long. */
 class LongCommandTest {
     private static final String[] SLOW_READ = "TXN 2 GET {t}gold 4 SCAN 0 MATCH {t}*".split(" ", -1);
+
+    private static final List<String> HANDSHAKE = List.of("MULTIPLEX", "POOLS", "ENTRIES");
 
     private final Scenario scenario = new Scenario(1, 1);
 
@@ -66,17 +67,25 @@ class LongCommandTest {
                 .matches("[0-9]");
     }
 
-    /** Each attempt must see the write before it, and must be answered within the timeout. */
+    /** Another read must see the write before it, so only an attempt with the same ID may get an earlier result. */
     @Test
-    @ExpectedFailure("the last retry")
     void slowCallOfAConstantlyChangingKeySucceeds() {
         List<Reply> replies = new ArrayList<>();
         for (int index = 0; index < 5; index++) {
             scenario.runCommand("SET", "{t}gold", String.valueOf(index));
-            replies.add(runWithStalledWorkers(SLOW_READ));
+            replies.add(runAttemptWithStalledWorkers("77", SLOW_READ));
         }
 
+        assertThat(replies.getFirst().getText()).startsWith("TRYAGAIN");
         assertThat(replies.getLast().isError()).as("the last retry").isFalse();
+        assertThat(replies.getLast().getElement(1).getElement(0).getText()).matches("[0-3]");
+        scenario.runCommand("SET", "{t}gold", "5");
+        for (String readId : List.of("", "78")) {
+            assertThat(scenario.runCall(HANDSHAKE, readId, SLOW_READ)
+                            .getElement(1)
+                            .getElement(0))
+                    .hasToString("5");
+        }
     }
 
     /** The long write reads a counter of another hash tag of its slot, which may change before or after the tail is freed. */
@@ -177,8 +186,12 @@ class LongCommandTest {
     }
 
     private Reply runWithStalledWorkers(String... command) {
+        return runAttemptWithStalledWorkers("", command);
+    }
+
+    private Reply runAttemptWithStalledWorkers(String readId, String... command) {
         List<Fault> stalls = stallWorkers();
-        Reply reply = scenario.runCall("", command);
+        Reply reply = scenario.runCall(HANDSHAKE, readId, command);
         stalls.forEach(Fault::endFault);
         scenario.runForMillis(1_000);
         return reply;

@@ -2,6 +2,9 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
@@ -38,12 +41,38 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("BADTOKEN")
     void tokenOfAReadOnlyTransactionStaysValid() {
         incrementCounter();
 
         assertTokenStaysValid(scenario.runCommand("SESSION", "NEW", "TXN", "2", "GET", "d", "2", "GET", key)
                 .getElement(0)
+                .getText());
+    }
+
+    @Test
+    void tokenOfAReadOnlyTransactionIsRefusedIfItHasSeenALostWrite() {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        incrementCounter();
+        Reply read = scenario.awaitFirst(scenario.startPipeline("SESSION NEW TXN 2 GET d 2 GET " + key));
+
+        recoverFrom(survivor, lag);
+
+        assertThat(readCounter(read.getElement(0).getText()).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    @ExpectedFailure("BADTOKEN")
+    void tokenThatWasMergedAcrossAFailoverStaysValid() {
+        String earlierToken =
+                scenario.runCommand("SESSION", "NEW", "GET", key).getElement(0).getText();
+        StorageHost primary = scenario.getPrimary(0);
+        primary.killProcess();
+        scenario.awaitFailover(primary);
+        primary.startProcess();
+        scenario.cluster.waitUntilHealthy();
+
+        assertTokenStaysValid(scenario.runCommand("TOKENMERGE", earlierToken, incrementCounter())
                 .getText());
     }
 

@@ -244,8 +244,12 @@ final class Scenario {
 
     /** Like {@link #runCommand}, in a {@code CALL}, which the router answers within its request timeout. A read has an empty {@code requestId}. */
     Reply runCall(String requestId, String... command) {
+        return runCall(List.of("MULTIPLEX", "POOLS"), requestId, command);
+    }
+
+    Reply runCall(List<String> handshake, String requestId, String... command) {
         RouterConnection connection = new RouterConnection(router);
-        connection.sendCommand(List.of("MULTIPLEX", "POOLS"), _ -> {});
+        connection.sendCommand(handshake, _ -> {});
         List<String> call = Stream.concat(Stream.of("CALL", "1", "-1", "0", requestId), Stream.of(command))
                 .toList();
         return this.<Reply>awaitResult(callback -> connection.sendCommand(call, callback))

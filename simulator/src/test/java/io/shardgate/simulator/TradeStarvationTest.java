@@ -2,11 +2,13 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +48,46 @@ class TradeStarvationTest extends TradeFixture {
     }
 
     /** A node refuses a waiter after 300 ms, and its router sends it again. */
+    @Test
+    void readOfBothKeysEndsBesideTheTradesOfADistantRouter() {
+        startDistantTrades(100);
+
+        for (int round = 0; round < 8; round++) {
+            List<Reply> replies = scenario.startPipeline(substituteKeys("MGET GOLD ITEMS"));
+            scenario.runForMillis(1_900);
+            assertThat(replies).singleElement().matches(reply -> !reply.isError());
+        }
+    }
+
+    /**
+     * Of the four traders, two hold a lock, and two may have arrived earlier. A plain write also loses its reservation in each of up to
+     * three checks for a closed client, and both keys can then be locked again.
+     */
     @ParameterizedTest
-    @CsvSource({"100,MGET GOLD ITEMS", "400,TXN 2 INCR GOLD 2 INCR ITEMS"})
-    void requestForBothKeysEndsBesideTheTradesOfADistantRouter(int delayMillis, String request) {
+    @CsvSource({"'SESSION NEW REQID ID ', 2", "'', 8"})
+    void writeOfBothKeysIsOvertakenByFewTradesOfADistantRouter(String prefix, int maxOvertakeCount) {
+        startDistantTrades(400);
+        List<Envelope> replies = scenario.recordMessages(Scenario.hasSender(scenario.getPrimary(1))
+                .and(envelope -> envelope.message() instanceof DataReply reply
+                        && reply.callId() != 0
+                        && reply.reply()[0] == '*'));
+
+        for (int round = 0; round < 40; round++) {
+            replies.clear();
+            Reply reply =
+                    runLine(prefix.replace(" ID", " write-" + round) + substituteKeys("TXN 2 INCR GOLD 2 INCR ITEMS"));
+
+            assertThat(reply.isError()).isFalse();
+            assertThat(replies.stream()
+                            .takeWhile(Scenario.hasReceiver(scenario.router).negate())
+                            .count())
+                    .as("the votes before the write of round %d", round)
+                    .isLessThanOrEqualTo(maxOvertakeCount);
+            scenario.runForMillis(1_000 + 37L * round);
+        }
+    }
+
+    private void startDistantTrades(int delayMillis) {
         List<StorageHost> guildGroup = scenario.cluster.getGroupHosts(1);
         Host distantRouter = scenario.cluster.getRouters().getLast();
         scenario.network.delayLinks(
@@ -59,12 +98,6 @@ class TradeStarvationTest extends TradeFixture {
             scenario.runForMillis(delayMillis * 3L / 2);
         }
         scenario.runForMillis(5_000);
-
-        for (int round = 0; round < 8; round++) {
-            List<Reply> replies = scenario.startPipeline(substituteKeys(request));
-            scenario.runForMillis(1_900);
-            assertThat(replies).singleElement().matches(reply -> !reply.isError());
-        }
     }
 
     @Test

@@ -27,6 +27,7 @@ public sealed interface DataMessage extends Message {
      * @param waitedMillis for how long a plain write has already waited, up to the time of a stall
      * @param routerStepMillis the router's wall clock minus {@code routerTimeMillis}, or 0 unless that is a step
      * @param isRouterClockConfirmed whether {@code routerTimeMillis} derives from a wall clock that ran without a step for ten minutes
+     * @param readId if not 0, it is equal for the attempts of one read, each of which may get the result of another
      */
     @Tag(1)
     record DataRequest(
@@ -48,7 +49,8 @@ public sealed interface DataMessage extends Message {
             @Tag(16) long watchAgeMillis,
             @Tag(17) long waitedMillis,
             @Tag(18) long routerStepMillis,
-            @Tag(19) boolean isRouterClockConfirmed)
+            @Tag(19) boolean isRouterClockConfirmed,
+            @Tag(760) long readId)
             implements DataMessage {
         /** Creates a request without the router's request timeout, watched keys or an earlier wait. */
         public DataRequest(
@@ -85,7 +87,8 @@ public sealed interface DataMessage extends Message {
                     0,
                     0,
                     0,
-                    false);
+                    false,
+                    0);
         }
 
         /** Creates a request without a floor, the router's time, a flow or a timeout. */

@@ -138,6 +138,7 @@ final class RequestPathCodecs {
         writeHighTagLong(output, 17, request.waitedMillis());
         writeHighTagLong(output, 18, request.routerStepMillis());
         writeHighTagBoolean(output, 19, request.isRouterClockConfirmed());
+        writeHighTagLong(output, 760, request.readId());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -161,7 +162,8 @@ final class RequestPathCodecs {
                 readHighTagLong(input, 16),
                 readHighTagLong(input, 17),
                 readHighTagLong(input, 18),
-                readHighTagLong(input, 19) != 0);
+                readHighTagLong(input, 19) != 0,
+                readHighTagLong(input, 760));
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

@@ -133,7 +133,8 @@ final class DataCommands {
                 client.getClientHash(),
                 pending.deadlineNanos,
                 session == null ? null : session.token(),
-                false);
+                false,
+                0);
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH

@@ -340,12 +340,17 @@ final class MultiplexedCalls {
                 client.getClientHash(),
                 clientDeadlineNanos,
                 entries.participantEntries(),
-                !supportsEntries);
+                !supportsEntries,
+                supportsEntries && requestId != null && !command.isWrite() ? parseReadId(requestId) : 0);
     }
 
-    /** A call's entry covers only the slot of its first key, and only if the client folds it after a transaction and follows splits. */
+    private static long parseReadId(byte[] requestId) {
+        return Arguments.parseInteger(requestId, "ERR the request-id of a read must be empty or a 64-bit integer");
+    }
+
+    /** A call's entry covers only the slot of its first key, and only if the client folds it after a transaction, or on import, and follows splits. */
     private boolean allowsTokenRead(ShardCommand part) {
-        return part.command().hasSingleSlot() && replacesFoldedEntry(part.shardId());
+        return part.command().hasSingleSlot() && supportsEntries && replacesFoldedEntry(part.shardId());
     }
 
     /** Any other client keeps the higher of its entry and the new one. */
@@ -404,7 +409,10 @@ final class MultiplexedCalls {
             }
             push.writeBulkString(
                             Integer.toString(isShard && isFolding(shardId) ? ShardIds.getRootId(shardId) : shardId))
-                    .writeBulkString(Long.toString(participant.sequence()));
+                    .writeBulkString(Long.toString(
+                            supportsEntries
+                                    ? participant.sequence()
+                                    : FoldedSequences.unfoldSequence(participant.sequence())));
         }
         channel.writeBytes(push.toByteArray());
     }

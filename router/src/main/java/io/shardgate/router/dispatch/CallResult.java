@@ -31,7 +31,7 @@ public record CallResult(
         int shardId,
         List<Participant> participants,
         long committedSequence) {
-    /** The sequence at which a transaction has read or locked a shard, or the {@linkplain SessionSummaries summary} of a stored reply. */
+    /** The sequence at which a transaction has locked a shard, the exact entry of a shard that it has only read, or the {@linkplain SessionSummaries summary} of a stored reply. */
     public record Participant(int shardId, long sequence) {}
 
     /** The {@code transactionSequence} of the result of a transaction on several slots. */
@@ -161,13 +161,33 @@ public record CallResult(
 
     /** Returns this result of a home as that of its whole transaction. {@code partResults} are those of its reads or votes. */
     public CallResult asTransactionResult(List<CallResult> partResults) {
+        return addParts(partResults, false);
+    }
+
+    /** No write follows the parts of a read-only transaction, so their sequences are exact. */
+    public CallResult asReadTransactionResult(List<CallResult> partResults) {
+        return addParts(partResults, true);
+    }
+
+    private CallResult addParts(List<CallResult> partResults, boolean isExact) {
         Map<Integer, Long> sequencesByShardId = new LinkedHashMap<>();
         partResults.stream()
                 .filter(part -> sequence != NO_SEQUENCE && part.shardId != shardId)
-                .forEach(part -> sequencesByShardId.merge(part.shardId, part.sequence, Math::min));
+                .forEach(part -> sequencesByShardId.merge(
+                        part.shardId,
+                        isExact ? FoldedSequences.foldExactly(part.sequence) : part.sequence,
+                        CallResult::mergeParts));
         List<Participant> otherShards = sequencesByShardId.entrySet().stream()
                 .map(entry -> new Participant(entry.getKey(), entry.getValue()))
                 .toList();
         return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId, otherShards, committedSequence);
+    }
+
+    /** An unfolded sequence of a participant is open-ended. */
+    private static long mergeParts(long first, long second) {
+        long entry = FoldedSequences.mergeSequences(first, second);
+        return FoldedSequences.isExact(first) && FoldedSequences.isExact(entry)
+                ? entry
+                : Math.min(FoldedSequences.unfoldSequence(first), FoldedSequences.unfoldSequence(second));
     }
 }

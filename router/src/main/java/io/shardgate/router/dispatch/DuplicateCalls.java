@@ -89,8 +89,10 @@ final class DuplicateCalls {
     private static boolean mayWaitFor(RoutedRequest duplicate, RoutedRequest original) {
         ShardRequest first = original.shardRequest;
         ShardRequest second = duplicate.shardRequest;
-        // A read that was sent earlier may miss a write that was acknowledged before the duplicate began.
-        boolean mayMissWrite = duplicate.isFreshRead && original.sendCount > 0;
+        // A read that was sent earlier, or that may get the result of an earlier attempt, may miss a write that was
+        // acknowledged before the duplicate began.
+        boolean mayMissWrite = duplicate.isFreshRead
+                && (original.sendCount > 0 || (first.readId() != 0 && first.readId() != second.readId()));
         return !mayMissWrite
                 && duplicate.deadlineNanos - original.deadlineNanos >= 0
                 && first.shardId() == second.shardId()

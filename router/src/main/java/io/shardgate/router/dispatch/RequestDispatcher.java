@@ -476,7 +476,8 @@ public final class RequestDispatcher {
                 computeWatchAgeMillis(shardRequest, nowNanos),
                 computeWaitedMillis(request, nowNanos),
                 request.isWrite ? requestIds.getClockStepMillis() : 0,
-                request.isWrite && requestIds.isClockConfirmed()));
+                request.isWrite && requestIds.isClockConfirmed(),
+                shardRequest.readId()));
     }
 
     private static long computeWaitedMillis(RoutedRequest request, long nowNanos) {

@@ -190,7 +190,8 @@ public final class ResponseHandler {
                 request.failedRoles = FOLLOWER_BITS;
             }
             dispatcher.routeRequest(request, nowNanos);
-        } else if (request.hasNewEpoch(routes)) {
+        } else if (request.hasNewEpoch(routes)
+                || (reason == RefusalReason.LOCKED && hasLeftReservation(request, node, nowNanos))) {
             dispatcher.routeRequest(request, nowNanos);
         } else {
             if (reason != RefusalReason.OVERLOADED && reason != RefusalReason.DISK_BUSY) {
@@ -201,7 +202,7 @@ public final class ResponseHandler {
     }
 
     /**
-     * Returns whether the read must return to the primary at once, because only there do later trades wait for it. A refusal without the
+     * Returns whether the request must return to the primary at once, because only there do later trades wait for it. A refusal without the
      * full wait means that the lock has too many waiters.
      */
     private static boolean hasLeftReservation(RoutedRequest request, Node node, long nowNanos) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     not started later, but no promise depends on that
  * @param participantEntries the session's entries for the other slots of a transaction, or null if it has none
  * @param hasUnreportedEntries whether the client has no way to send those entries
+ * @param readId see {@link io.shardgate.core.message.DataMessage.DataRequest}
  */
 public record ShardRequest(
         int shardId,
@@ -35,7 +36,8 @@ public record ShardRequest(
         int clientHash,
         long clientDeadlineNanos,
         @Nullable SessionToken participantEntries,
-        boolean hasUnreportedEntries) {
+        boolean hasUnreportedEntries,
+        long readId) {
     public ShardRequest {
         // The session's entry does not cover a write whose reply was lost.
         isFresh |= command.type() == CommandType.GETREPLY;
@@ -66,7 +68,8 @@ public record ShardRequest(
                 clientHash,
                 clientDeadlineNanos,
                 null,
-                false);
+                false,
+                0);
     }
 
     /** Returns a fresh read or a write of the router itself. */

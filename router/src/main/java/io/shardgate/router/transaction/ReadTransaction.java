@@ -117,6 +117,6 @@ final class ReadTransaction {
         byte[] reply = TransactionReplies.mergeReplies(plan.partIndexes(), replies);
         callback.accept(
                 new CallResult(CallResult.Status.EXECUTED, reply, homeResult.sequence(), 0, homeResult.shardId())
-                        .asTransactionResult(results));
+                        .asReadTransactionResult(results));
     }
 }

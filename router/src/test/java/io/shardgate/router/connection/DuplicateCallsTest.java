@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.protocol.CallSequences;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.router.RouterFixture;
@@ -36,7 +37,7 @@ class DuplicateCallsTest {
         assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:9\r\n:4\r\n*3\r\n:3\r\n:9\r\n:4\r\n");
     }
 
-    /** Without the option TRANSACTIONS, every read is fresh. */
+    /** Without the options TRANSACTIONS and ENTRIES, every read is fresh. */
     @Test
     void duplicateReadGetsTheReplyOfItsOriginalUnlessItIsFresh() {
         sendCalls("5 0  HLEN b", "5 0  HLEN b");
@@ -57,7 +58,8 @@ class DuplicateCallsTest {
         assertThat(client.takeOutput().replace("\r\n", " "))
                 .isEqualTo(
                         supportsTransactions
-                                ? "*3 :2 :9 :4 >2 $12 participants *3 $1 3 $1 0 $1 9 *3 :3 :-2 :4 "
+                                ? "*3 :2 :9 :4 *3 :3 :"
+                                        + CallSequences.encodeSequence(FoldedSequences.foldExactly(9), true) + " :4 "
                                 : "*3 :2 :9 :4 *3 :3 :" + FoldedSequences.foldSequence(9) + " :4 ");
     }
 
@@ -77,7 +79,7 @@ class DuplicateCallsTest {
 
     @Test
     void duplicateAlsoDropsTheEntriesOfOtherShards() {
-        client.sendCommands("MULTIPLEX TRANSACTIONS");
+        client.sendCommands("MULTIPLEX TRANSACTIONS ENTRIES");
         sendCallsBehindRefusedOriginal("5 0 r INCR b");
         var request = fixture.takeOnlyRequest();
 
@@ -116,7 +118,8 @@ class DuplicateCallsTest {
     }
 
     private void sendCalls(String firstCall, String secondCall) {
-        client.sendCommands(supportsTransactions ? "MULTIPLEX TRANSACTIONS" : "MULTIPLEX", "CALL 1 " + firstCall);
+        client.sendCommands(
+                supportsTransactions ? "MULTIPLEX TRANSACTIONS ENTRIES" : "MULTIPLEX", "CALL 1 " + firstCall);
         fixture.environment.advanceMillis(60);
         client.sendCommands("CALL 2 " + secondCall);
     }

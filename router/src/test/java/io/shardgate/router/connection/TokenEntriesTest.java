@@ -22,11 +22,12 @@ class TokenEntriesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "MULTIPLEX TRANSACTIONS SPLITS, GET b, false",
-        "MULTIPLEX TRANSACTIONS SPLITS, MGET b {b}:other, false",
-        "MULTIPLEX TRANSACTIONS SPLITS, MGET b c, true",
-        "MULTIPLEX TRANSACTIONS SPLITS, SCAN 0, true",
-        "MULTIPLEX SPLITS, GET b, true"
+        "MULTIPLEX TRANSACTIONS SPLITS ENTRIES, GET b, false",
+        "MULTIPLEX TRANSACTIONS SPLITS ENTRIES, MGET b {b}:other, false",
+        "MULTIPLEX TRANSACTIONS SPLITS ENTRIES, MGET b c, true",
+        "MULTIPLEX TRANSACTIONS SPLITS ENTRIES, SCAN 0, true",
+        "MULTIPLEX TRANSACTIONS SPLITS, GET b, true",
+        "MULTIPLEX SPLITS ENTRIES, GET b, true"
     })
     void callIsFreshUnlessItsEntryCoversIt(String handshake, String command, boolean expectedFresh) {
         client.sendCommands(handshake, "CALL 1 5 0  " + command);
@@ -61,7 +62,10 @@ class TokenEntriesTest {
     void participantGetsTheEntryOfItsSlot(boolean isCall, String step) {
         String command = "order-7 TXN 2 GET b 2 " + step;
         if (isCall) {
-            client.sendCommands("MULTIPLEX TRANSACTIONS ENTRIES", "CALL 1 5,1=" + foldSequence(7) + " 0 " + command);
+            client.sendCommands(
+                    "MULTIPLEX TRANSACTIONS ENTRIES",
+                    "CALL 1 5,1=" + foldSequence(7) + " 0 "
+                            + (step.startsWith("GET") ? command.replace("order-7", "") : command));
         } else {
             client.sendCommands(
                     "SESSION " + EMPTY_TOKEN.raiseEntry(0, 5).raiseEntry(1, foldSequence(7)) + " REQID " + command);

@@ -40,7 +40,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     private record CallKey(long connectionId, long callId) {}
 
-    /** {@code shownSequence} is the highest sequence in any reply of the shard before the request arrived. */
+    /** {@code shownSequence} is the highest sequence in any reply of the shard before the request, or the first with its read ID, arrived. */
     private record Call(DataRequest request, long shownSequence) {}
 
     private record Epoch(long generation, long term) implements Comparable<Epoch> {
@@ -66,6 +66,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     private final Set<Download> downloads = new HashSet<>();
     private final Map<CallKey, Call> calls = new HashMap<>();
+    private final Map<Long, Long> shownSequencesByReadId = new HashMap<>();
     private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>();
     /** How often each cancellation has reached a node. */
     private final Map<String, Integer> deliveryCountsByCancellation = new HashMap<>();
@@ -115,14 +116,16 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         }
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
             findCancelledId(request).ifPresent(id -> deliveryCountsByCancellation.merge(id, 1, Integer::sum));
+            long shownSequence = hasChildren
+                    ? getMaxShownSequence(shardId -> ShardIds.haveCommonSlots(shardId, request.shardId()))
+                    : getHistory(request.shardId()).shownSequence;
             calls.put(
                     new CallKey(envelope.connectionId(), request.callId()),
                     new Call(
                             request,
-                            hasChildren
-                                    ? getMaxShownSequence(
-                                            shardId -> ShardIds.haveCommonSlots(shardId, request.shardId()))
-                                    : getHistory(request.shardId()).shownSequence));
+                            request.readId() == 0
+                                    ? shownSequence
+                                    : shownSequencesByReadId.computeIfAbsent(request.readId(), _ -> shownSequence)));
         }
     }
 

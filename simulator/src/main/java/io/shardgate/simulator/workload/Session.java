@@ -294,7 +294,11 @@ public final class Session {
                 .reduce(request.player.shardId, Math::max);
         RouterConnection.sendCall(
                 router,
-                isFolding ? List.of("POOLS") : List.of("POOLS", "TRANSACTIONS", "SPLITS"),
+                isFolding
+                        ? List.of("POOLS")
+                        : request.player.shardId % 2 == 0
+                                ? List.of("POOLS", "TRANSACTIONS", "SPLITS", "ENTRIES")
+                                : List.of("POOLS", "TRANSACTIONS", "SPLITS"),
                 entries.findMaxSequence(request.player::isInShard),
                 request.isFresh,
                 request.requestId,

@@ -88,7 +88,7 @@ final class TradeSession {
         SessionToken entries = SessionToken.parseToken(token.getBytes(US_ASCII));
         RouterConnection.sendCall(
                 router,
-                List.of("POOLS", "TRANSACTIONS", "SPLITS"),
+                List.of("POOLS", "TRANSACTIONS", "SPLITS", "ENTRIES"),
                 entries.findMaxSequence(home::isInShard),
                 false,
                 requestId,

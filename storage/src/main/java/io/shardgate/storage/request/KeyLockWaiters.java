@@ -52,7 +52,7 @@ final class KeyLockWaiters {
 
     private record Waiter(StorageRequest call, long rank, Reason reason) {
         Reservation createReservation() {
-            return new Reservation(rank, call.readNanos);
+            return new Reservation(rank, call.readNanos - call.earlierReservationNanos);
         }
     }
 
@@ -148,28 +148,33 @@ final class KeyLockWaiters {
         if (shard == null || !shard.getPhase().isOwner() || shard.isDamaged()) {
             return true;
         } else if (queue.overdueNanos.isEmpty()) {
-            // The table lacks only an intent that is too new to be applied.
-            queue.overdueNanos = OptionalLong.of(shard.getReplica().getTransactions().listRows().stream()
+            queue.overdueNanos = shard.getReplica().getTransactions().listRows().stream()
                     .flatMapToLong(row ->
                             TransactionRows.findIntentTimeoutMillis(
                                             row.key(), row.value(), queue.slot, queue.lock.priority())
                                     .stream()
                                     .mapToLong(timeoutMillis ->
                                             row.addedNanos() + timeoutMillis * NodeContext.MILLISECOND))
-                    .findFirst()
-                    .orElse(queue.startNanos + AdmissionLimits.MAX_BURST_NANOS));
+                    .findFirst();
         }
-        return context.getNanoTime() - queue.overdueNanos.getAsLong() >= 0;
+        // The table lacks only an intent that is too new to be applied.
+        return context.getNanoTime() - queue.overdueNanos.orElse(queue.startNanos + AdmissionLimits.MAX_BURST_NANOS)
+                >= 0;
     }
 
     private void addWaiter(StorageRequest call, KeyLock lock, Reason reason) {
-        List<Waiter> waiters = queuesByLockId.computeIfAbsent(
-                        new LockId(call.getShardId(), lock.prepareSequence()),
-                        lockId -> new WaitQueue(lockId, lock, context.getNanoTime()))
-                .waiters;
+        WaitQueue queue = queuesByLockId.computeIfAbsent(
+                new LockId(call.getShardId(), lock.prepareSequence()),
+                lockId -> new WaitQueue(lockId, lock, context.getNanoTime()));
+        List<Waiter> waiters = queue.waiters;
         waitCounter.accept(1);
         call.wasBlocked = true;
         long rank = call.isWrite() ? call.getWriteRequest().getWaitRank() : 0;
+        if (reason == Reason.RESERVING && queue.leftReservation != null && queue.leftReservation.rank == rank) {
+            // Otherwise the prepare commands that have arrived before this resend would overtake it at its next lock.
+            call.earlierReservationNanos =
+                    Math.max(call.earlierReservationNanos, call.readNanos - queue.leftReservation.arrivalNanos);
+        }
         int index = waiters.size();
         while (index > 0 && waiters.get(index - 1).rank > rank) {
             index--;

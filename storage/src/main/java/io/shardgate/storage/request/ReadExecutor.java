@@ -181,14 +181,14 @@ final class ReadExecutor {
         boolean retriesCache = miss != null && (workers.isBusy(sizeClass) || !call.router.isWritable());
         replica.retainStore();
         Consumer<WorkerQueues.Permit> start = permit -> {
-            ReadResult retained = slowResults.findResult(call, replica);
-            if (retained != null && retained.reply().length > sizeClass.maxBytes) {
+            SlowReadResults.RetainedResult retained = slowResults.findResult(call, replica);
+            if (retained != null && retained.result().reply().length > sizeClass.maxBytes) {
                 // The classes also bound the replies in a connection's send buffer.
                 submitToWorker(call, shard, replica, sizeClass.getNextClass(), miss);
                 permit.releasePermit(0);
             } else if (retained != null) {
-                sendResult(call, shard, replica, replica.getCommittedSequence(), retained);
-                permit.releasePermit(retained.reply().length);
+                sendResult(call, shard, replica, retained.sequence(), retained.result());
+                permit.releasePermit(retained.result().reply().length);
             } else if (retriesCache && !replica.isDamaged() && readFromCache(call, shard, replica) == null) {
                 permit.releasePermit(0);
             } else {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results of reads that may have outlasted their router's timeout. A retry gets such a result while no row that it has read has
- * changed, so a read succeeds however long it takes.
+ * changed, or if it has the same read ID, so a read succeeds however long it takes.
  */
 final class SlowReadResults {
     private static final long RETENTION_NANOS = MINUTES.toNanos(1);
@@ -33,6 +33,9 @@ final class SlowReadResults {
     /** The rest of the timeout may be needed for the transfer of the request and of the reply. */
     private static final int TIMEOUT_DIVISOR = 4;
 
+    /** {@code result} is that of the shard at {@code sequence}. */
+    record RetainedResult(ReadResult result, long sequence) {}
+
     private record Outcome(byte[][] arguments, ReadResult result) {}
 
     /** The collector clears {@code outcome} if a running command needs its memory. */
@@ -40,9 +43,16 @@ final class SlowReadResults {
             ShardReplica replica,
             ConflictDetector conflicts,
             SoftReference<Outcome> outcome,
+            long readId,
+            long sequence,
             long sizeBytes,
             long durationNanos,
-            long endNanos) {}
+            long endNanos) {
+        boolean isUsableIn(ShardReplica current, long callReadId) {
+            return conflicts.isResultValidIn(current)
+                    || (readId != 0 && readId == callReadId && conflicts.isInHistoryOf(current));
+        }
+    }
 
     private final Environment environment;
     private final CoalescedTask cleanupTask;
@@ -70,6 +80,8 @@ final class SlowReadResults {
                 replica,
                 view.takeConflictDetector(),
                 new SoftReference<>(new Outcome(call.request.arguments(), result)),
+                call.request.readId(),
+                view.getSequence(),
                 call.requestBytes + result.reply().length,
                 nowNanos - call.readNanos,
                 nowNanos));
@@ -82,13 +94,15 @@ final class SlowReadResults {
         }
     }
 
-    /** Returns the result that {@code call} has on the committed rows of {@code replica}, if it is known. */
+    /** Returns the result that {@code call} has on the committed rows of {@code replica}, or that an earlier attempt of it has had, if one is known. */
     @Nullable
-    ReadResult findResult(StorageRequest call, ShardReplica replica) {
+    RetainedResult findResult(StorageRequest call, ShardReplica replica) {
         for (Entry entry : entries) {
-            Outcome outcome = entry.conflicts.isResultValidIn(replica) ? entry.outcome.get() : null;
+            Outcome outcome = entry.isUsableIn(replica, call.request.readId()) ? entry.outcome.get() : null;
             if (outcome != null && Arrays.deepEquals(outcome.arguments, call.request.arguments())) {
-                return outcome.result;
+                return new RetainedResult(
+                        outcome.result,
+                        entry.conflicts.isResultValidIn(replica) ? replica.getCommittedSequence() : entry.sequence);
             }
         }
         return null;
@@ -101,7 +115,7 @@ final class SlowReadResults {
 
     private void removeUnusableEntries() {
         for (Entry entry : List.copyOf(entries)) {
-            if (!entry.conflicts.isResultValidIn(entry.replica)
+            if (!entry.isUsableIn(entry.replica, entry.readId)
                     || entry.outcome.refersTo(null)
                     || environment.getNanoTime() - entry.endNanos >= RETENTION_NANOS) {
                 removeEntry(entry);

@@ -63,6 +63,9 @@ public final class StorageRequest {
     /** Whether the lock of a transaction has blocked the request. */
     boolean wasBlocked;
 
+    /** For how long the request had reserved its slot before it arrived again. */
+    long earlierReservationNanos;
+
     /** The sequence up to which a read must see the writes. Its first execution sets it. */
     long requiredSequence = DataMessage.NO_SEQUENCE;
 

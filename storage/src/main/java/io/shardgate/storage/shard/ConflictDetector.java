@@ -29,9 +29,13 @@ public final class ConflictDetector {
 
     /** Returns whether the command would have the same result on the committed rows of {@code current}. */
     public boolean isResultValidIn(ShardReplica current) {
+        return isInHistoryOf(current) && !hasConflict();
+    }
+
+    /** Returns whether the rows of the command are those of {@code current} at some sequence. */
+    public boolean isInHistoryOf(ShardReplica current) {
         return current == replica
                 && !current.isDamaged()
-                && !hasConflict()
                 && current.getLostHistory().equals(lostHistory);
     }
 
