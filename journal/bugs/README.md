@@ -198,6 +198,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Old disks and coordinators
 
+- [A late fence reply of an old disk counted as a complete log](late-fence-reply-counted-as-complete.md)
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
 - [An old and an empty disk beside old metadata lost a write](old-and-empty-disk-beside-old-metadata.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
@@ -438,6 +439,14 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [An upgrade right after an election ended the routers of the earlier release](upgrade-overlooks-routers.md)
 - [A client without a secret ended a coordinator](zookeeper-client-port.md)
 - [One peer could fill a coordinator's log](zookeeper-log-flood.md)
+- [The certificate alert ended when the certificate expired](certificate-alert-ended-at-expiry.md)
+- [A root certificate's expiry was not reported beside its intermediate one](root-expiry-behind-trusted-intermediate.md)
+- [No alert saw a follower that was late in applying the log](apply-lag-had-no-alert.md)
+- [The restart procedure never ended for a spare](spare-was-never-ready.md)
+- [`MEMORY USAGE` and `large-keys` failed on the largest hashes](memory-usage-refused-largest-hashes.md)
+- [`hot-keys` missed tags whose writes were pipelined](hot-keys-missed-pipelined-writes.md)
+- [A certificate chain in another order was refused without its cause](certificate-chain-order.md)
+- [With TLS, coordinators whose host names end in a dot formed no quorum](coordinator-host-with-final-dot.md)
 
 ## Tests
 

@@ -270,9 +270,9 @@ final class ElectedCoordinator {
         return backups;
     }
 
-    boolean hasCompleteLog(Heartbeat heartbeat) {
+    boolean hasCompleteLog(FenceReply reply, Heartbeat heartbeat) {
         Group group = state.findGroupOf(heartbeat.nodeId());
-        return group != null && group.completeLogs.isComplete(heartbeat);
+        return group != null && group.completeLogs.isComplete(reply, heartbeat);
     }
 
     ClusterStatus getStatus() {
@@ -281,6 +281,14 @@ final class ElectedCoordinator {
 
     long countGroups(Predicate<Group> filter) {
         return state.getGroups().values().stream().filter(filter).count();
+    }
+
+    long getMaxLagMillis() {
+        return state.getNodes().values().stream()
+                .filter(node -> node.isRunning() && state.findGroupOf(node.getId()) != null)
+                .mapToLong(node -> node.lag.getLagMillis())
+                .max()
+                .orElse(0);
     }
 
     int countRunningMoves() {
