@@ -25,3 +25,6 @@ That costs a `BADTOKEN` on a participant that has ever been recovered. `TradeRet
 
 `GETREPLY` and `CANCELREQUEST` do not know the keys of such a trade. The home now reports a record that may be one: the result of a `TXN` from before its first trade with receipts. Every other shard then counts as a participant,
 through the session's [summary](evicted-entry-hides-lost-write.md). That costs such a session one `BADTOKEN` on a shard that was ever recovered or restored, and makes the later reads of its connection fresh. The same test class shows it.
+
+**Open.** An independent model tester showed both costs during an upgrade: 476 needless refusals in a cluster with an earlier recovery. A record of level 4 has nothing that orders it against another shard's recovery.
+The time of a UUIDv7 would, but a client's clock could then hide a lost part. That class has the expected failure.

@@ -9,4 +9,7 @@
 **Fix.** Votes raise the floors when the home has answered, because only then can a command behind the trade depend on them. After a `TIMEOUT` they do not.
 Any other reply on that slot still raises the floor past the lock; avoiding that needs a second floor in each request.
 
-**Test.** `ReadBesideTradeLocksTest`.
+An independent model tester then showed a regression: if a trade that had timed out committed, its connection's `SESSION` reads with an older token missed the participants' parts. That connection's next read of each such
+slot is now fresh, and raises the floor. Raising it at the `TIMEOUT` would bring the first bug back, and a resend whose participant is down has no vote to raise it to.
+
+**Test.** `ReadBesideTradeLocksTest`, `TradeFaultTest.sessionReadSeesTheTradeAheadOfItThatHasTimedOut`.

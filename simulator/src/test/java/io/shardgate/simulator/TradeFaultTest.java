@@ -17,6 +17,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.TradeWorkload;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -90,6 +91,36 @@ class TradeFaultTest extends TradeFixture {
         assertThat(router.getSequenceFloors()
                         .getFloor(router.getPools().computeClusterSlot(buyerKey.getBytes(US_ASCII))))
                 .isZero();
+    }
+
+    @Test
+    void sessionReadSeesTheTradeAheadOfItThatHasTimedOut() {
+        scenario.router.killProcess();
+        scenario.router.setOrderedTimeout(200);
+        scenario.router.startProcess();
+        scenario.runUntil(() -> scenario.router.getRouter().isReady());
+        String token = runOnOtherRouter("SESSION NEW REQID setup SET " + buyerKey + " nothing")
+                .getElement(0)
+                .getText();
+        scenario.runForMillis(100);
+        scenario.network.dropMessages(Scenario.hasReceiver(scenario.getAsyncFollower(1))
+                .and(envelope -> envelope.sender() instanceof StorageHost));
+        Fault delay = scenario.network.holdMessages(
+                Scenario.hasType(DataReply.class).and(Scenario.hasSender(scenario.getPrimary(0))));
+        RouterConnection connection = new RouterConnection(scenario.router);
+        Function<String, Reply> execution = line ->
+                scenario.awaitResult(callback -> connection.sendCommand(List.of(line.split(" ", -1)), callback));
+        assertThat(execution
+                        .apply("SESSION " + token + " REQID sale " + formatTrade())
+                        .getText())
+                .startsWith("TIMEOUT");
+        delay.endFault();
+        scenario.runForMillis(20);
+
+        for (int readIndex = 0; readIndex < 10; readIndex++) {
+            assertThat(execution.apply("SESSION " + token + " GET " + buyerKey).toString())
+                    .endsWith("sword]");
+        }
     }
 
     @Test

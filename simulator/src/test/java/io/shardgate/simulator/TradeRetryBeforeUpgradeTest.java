@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,15 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
 
         assertThat(readValue(runForToken("SESSION NEW GETREPLY " + homeKey + " plain")))
                 .isEqualTo("traded");
+    }
+
+    @Test
+    @ExpectedFailure("BADTOKEN")
+    void tokenOfATradeThatBeganAndWasRetriedAfterTheRecoveryStaysValid() {
+        recoverFrom(scenario.getAsyncFollower(0), () -> {});
+        runForToken(trade);
+
+        assertThat(readValue(runForToken(trade))).isEqualTo("traded");
     }
 
     private String runForToken(String command) {

@@ -421,8 +421,7 @@ final class CommandPipeline {
 
         @Override
         public void raiseFloor(CallResult result) {
-            // The sequence is that of the first slot's shard. The votes of a transaction have raised the floors of its
-            // other slots.
+            // The sequence is that of the first slot's shard. DataCommands covers the other slots of a transaction.
             router.getSequenceFloors().recordResult(slots[0], result);
         }
 

@@ -18,6 +18,7 @@ import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.memory.CreditAccount;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ final class DataCommands {
 
     /** A stored reply has shown a transaction without the sequence of a participant, so no floor covers that part. */
     private boolean lacksFloor;
+
+    /** The cluster slots of the transactions that have timed out. Their votes have raised no floor, so the next read is fresh, and raises it. */
+    private final BitSet slotsWithoutFloor = new BitSet(0);
 
     DataCommands(Router router, CommandPipeline pipeline, CreditAccount account, ClientState client) {
         this.client = client;
@@ -124,6 +128,8 @@ final class DataCommands {
                 session != null
                         && (session.isFresh()
                                 || lacksFloor
+                                || (!slotsWithoutFloor.isEmpty()
+                                        && Arrays.stream(slots).anyMatch(slotsWithoutFloor::get))
                                 || slots.length == 0
                                 || (!pending.isWrite && !session.token().allowsTokenRead(part.shardId()))),
                 session == null ? null : session.requestId(),
@@ -142,7 +148,12 @@ final class DataCommands {
             if (!part.spansShards(router.getPools())) {
                 for (int slot : slots) {
                     floors.recordResult(slot, result);
+                    if (!pending.isWrite && request.isFresh() && !result.isError()) {
+                        slotsWithoutFloor.clear(slot);
+                    }
                 }
+            } else if (result.status() == CallResult.Status.TIMEOUT) {
+                Arrays.stream(slots).forEach(slotsWithoutFloor::set);
             }
             lacksFloor |= result.hasUnknownParticipant();
             if (slots.length == 0) {
