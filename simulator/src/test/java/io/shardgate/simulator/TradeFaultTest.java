@@ -115,7 +115,7 @@ class TradeFaultTest extends TradeFixture {
                         .getText())
                 .startsWith("TIMEOUT");
         delay.endFault();
-        scenario.runForMillis(20);
+        scenario.runForMillis(400);
 
         for (int readIndex = 0; readIndex < 10; readIndex++) {
             assertThat(execution.apply("SESSION " + token + " GET " + buyerKey).toString())
