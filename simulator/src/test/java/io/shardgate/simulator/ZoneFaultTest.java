@@ -8,7 +8,9 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,45 @@ class ZoneFaultTest {
         scenario.checkRecovery();
     }
 
+    /** The second fault precedes the expiry of the rebooted coordinator's former session. */
+    @Test
+    void zoneCrashJustAfterTheRebootOfAnotherStartsNoEpoch() {
+        createCluster(true);
+        long epochId = metadata.getEpochId();
+        Host elected = scenario.getElectedCoordinator();
+        Host rebooted = scenario.getStandbyCoordinator();
+        rebooted.cutPower();
+        rebooted.startProcess();
+        scenario.runForMillis(600);
+
+        List.of(elected, scenario.getPrimary(0)).forEach(Host::cutPower);
+
+        submitDeposits();
+        assertThat(metadata.getEpochId()).isEqualTo(epochId);
+    }
+
+    /** The answers of the two processes at one address must not count as those of two coordinators. */
+    @Test
+    void electionWaitsForAPausedWitnessWhileAnotherRebootsTwice() {
+        createCluster(true);
+        long epochId = metadata.getEpochId();
+        Host paused = scenario.getElectedCoordinator();
+        Host rebooted = scenario.getStandbyCoordinator();
+        rebooted.cutPower();
+        paused.setPaused(true);
+        scenario.runForMillis(2_000);
+        for (int bootCount = 0; bootCount < 2; bootCount++) {
+            rebooted.cutPower();
+            rebooted.startProcess();
+            scenario.runForMillis(500);
+        }
+
+        paused.setPaused(false);
+
+        scenario.completeMove(0, 1);
+        assertThat(metadata.getEpochId()).isEqualTo(epochId);
+    }
+
     @Test
     void rollbackOfAnExternalEnsembleStartsAnEpochBesideRunningCoordinators() {
         createCluster(true);
@@ -70,6 +111,46 @@ class ZoneFaultTest {
         scenario.checkRecovery();
 
         assertThat(metadata.getEpochId()).isNotEqualTo(epochId);
+    }
+
+    @Test
+    void externalEnsembleThatIsRestoredBackwardAndThenForwardStartsTwoEpochs() {
+        createCluster(true);
+        var oldContents = metadata.copyContents();
+        submitDeposits();
+        scenario.completeMove(0, 1);
+        var laterContents = metadata.copyContents();
+        List<Long> epochIds = new ArrayList<>(List.of(metadata.getEpochId()));
+
+        for (var contents : List.of(oldContents, laterContents)) {
+            metadata.restoreContentsThrough(scenario.getElectedCoordinator(), contents);
+            scenario.runForMillis(3_000);
+            scenario.getPrimary(0).killProcess();
+            submitDeposits();
+            scenario.checkRecovery();
+            epochIds.add(metadata.getEpochId());
+        }
+
+        assertThat(epochIds).doesNotHaveDuplicates();
+    }
+
+    /** Nobody has acted in an epoch that no majority has witnessed, so the former one may continue. */
+    @Test
+    void epochThatOneCoordinatorBeginsAloneLeavesTheFormerOneIntact() {
+        createCluster(false);
+        long epochId = metadata.getEpochId();
+        Host alone = scenario.getElectedCoordinator();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        var currentContents = metadata.copyContents();
+        metadata.restoreContentsThrough(alone, new TreeMap<>(currentContents));
+        alone.startProcess();
+        scenario.runForMillis(2_000);
+        assertThat(metadata.getEpochId()).isNotEqualTo(epochId);
+
+        metadata.restoreContentsThrough(alone, currentContents);
+        scenario.checkRecovery();
+
+        assertThat(metadata.getEpochId()).isEqualTo(epochId);
     }
 
     @Test
