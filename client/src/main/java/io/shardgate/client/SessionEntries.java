@@ -42,7 +42,7 @@ final class SessionEntries {
     /** The splits that an imported token shows. Only a router's announcement applies to other sessions, because a token may be forged. */
     private Set<Integer> importedSplitIds = Set.of();
 
-    /** {@link #NO_SEQUENCE} until the first reply with a sequence. */
+    /** {@code NO_SEQUENCE} until the first reply with a sequence. */
     private long summary = NO_SEQUENCE;
 
     private int elementCount;
@@ -74,7 +74,7 @@ final class SessionEntries {
         return summary == NO_SEQUENCE ? SessionSummaries.INITIAL : summary;
     }
 
-    /** Returns what a call sends for the shards without an entry, and for those of an unknown pool, or {@link #NO_SEQUENCE}. */
+    /** Returns what a call sends for the shards without an entry, and for those of an unknown pool, or {@code NO_SEQUENCE}. */
     long getDefaultEntry(boolean hasUnknownPool) {
         return SessionSummaries.getDefaultEntry(
                 hasUnknownPool && summary != NO_SEQUENCE ? SessionSummaries.markEviction(summary) : summary);
