@@ -2,6 +2,7 @@ package io.shardgate.cli.transfer;
 
 import static io.shardgate.cli.transfer.RespSocket.createCommand;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.Slots;
@@ -38,7 +39,9 @@ final class ShardSequences {
 
     static String formatSequences(Map<Integer, ShardToken> tokens) {
         Map<Integer, Long> sequences = new TreeMap<>();
-        tokens.forEach((shardId, shard) -> sequences.put(shardId, shard.token().getSequence(shardId)));
+        // The entry from a router of 0.3.0 is read as a folded one.
+        tokens.forEach((shardId, shard) -> sequences.put(
+                shardId, FoldedSequences.unfoldSequence(shard.token().getSequence(shardId))));
         return sequences.toString();
     }
 
