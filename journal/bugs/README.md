@@ -13,11 +13,11 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
 - [A router gave an erased reply to a call that had joined its original](joined-call-returns-erased-reply.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
-- [An evicted entry hides a lost write (open)](evicted-entry-hides-lost-write.md)
+- [An evicted entry hid a lost write](evicted-entry-hides-lost-write.md)
 - [A request ID from the future could not be cancelled](future-request-id-cannot-be-cancelled.md)
 - [A forced recovery refused the folded entry of a kept write (partly open)](kept-write-refused-after-fold.md)
 - [A router's clock hid a forced recovery from a client without `SPLITS`](router-clock-hides-recovery.md)
-- [A slow `CALL` that reads a changing key never succeeds (open)](slow-call-of-changing-key.md)
+- [A slow `CALL` that read a changing key never succeeded](slow-call-of-changing-key.md)
 - [After a syntax error, a library of 0.3.0 erased a folded entry](syntax-error-erases-folded-entry.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
 - [A repeated `DEL` with reordered keys ran again after `ERASETAG`](reordered-delete-after-erasure.md)
@@ -288,6 +288,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [One failure at the start of a replacement needed a forced recovery](failure-as-a-replacement-begins.md)
 - [A forced recovery duplicated a traded item, and nothing reported it](half-done-trade-is-not-named.md)
 - [A forced recovery from a clone dropped writes that its holder had logged](clone-missed-writes-with-unsaved-commit.md)
+- [A forced recovery dropped the writes that followed a move's switch](handoff-tail-reuses-sequences.md)
 - [No command recovered the last of three hosts](lone-survivor-recovery.md)
 - [One lost disk together with damaged stores](lost-disk-and-stores.md)
 - [After an upgrade from 0.1.0, a move needed a second recovery](lost-handoff-of-format-1.md)

@@ -54,6 +54,9 @@ final class DataCommands {
     /** A stored reply has shown a transaction without the sequence of a participant, so no floor covers that part. */
     private boolean lacksFloor;
 
+    /** The cluster slots of the transactions that have timed out. Their votes have raised no floor, so the next read is fresh, and raises it. */
+    private final BitSet slotsWithoutFloor = new BitSet(0);
+
     DataCommands(Router router, CommandPipeline pipeline, CreditAccount account, ClientState client) {
         this.client = client;
         this.router = router;
@@ -81,7 +84,8 @@ final class DataCommands {
 
     void addSessionCommand(byte[][] arguments, CommandParser parser, boolean isResp3) {
 
-        SessionOptions session = SessionOptions.parseOptions(arguments, router.getClusterId());
+        SessionOptions session =
+                SessionOptions.parseOptions(arguments, router.getClusterId()).startIfUnused(router.getStartSummary());
         DataCommand command = parser.parseCommand(arguments, session.commandIndex());
         client.checkAccess(command.isWrite());
         if (command.needsRequestId() && session.requestId() == null) {
@@ -125,6 +129,8 @@ final class DataCommands {
                 session != null
                         && (session.isFresh()
                                 || lacksFloor
+                                || (!slotsWithoutFloor.isEmpty()
+                                        && Arrays.stream(slots).anyMatch(slotsWithoutFloor::get))
                                 || slots.length == 0
                                 || (!pending.isWrite && !session.token().allowsTokenRead(part.shardId()))),
                 session == null ? null : session.requestId(),
@@ -133,7 +139,9 @@ final class DataCommands {
                 collector.origin,
                 client.getClientHash(),
                 pending.deadlineNanos,
-                session == null ? null : session.token());
+                session == null ? null : session.token(),
+                false,
+                0);
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH
@@ -141,7 +149,12 @@ final class DataCommands {
             if (!part.spansShards(router.getPools())) {
                 for (int slot : slots) {
                     floors.recordResult(slot, result);
+                    if (!pending.isWrite && request.isFresh() && !result.isError()) {
+                        slotsWithoutFloor.clear(slot);
+                    }
                 }
+            } else if (result.status() == CallResult.Status.TIMEOUT) {
+                Arrays.stream(slots).forEach(slotsWithoutFloor::set);
             }
             lacksFloor |= result.hasUnknownParticipant();
             if (slots.length == 0) {
