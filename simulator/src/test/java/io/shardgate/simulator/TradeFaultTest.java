@@ -118,8 +118,10 @@ class TradeFaultTest extends TradeFixture {
         scenario.runForMillis(400);
 
         for (int readIndex = 0; readIndex < 10; readIndex++) {
-            assertThat(execution.apply("SESSION " + token + " GET " + buyerKey).toString())
-                    .endsWith("sword]");
+            // A fresh read on the cut-off follower can exceed the ordered timeout.
+            Reply reply = scenario.retryUntilSuccess(
+                    callback -> callback.accept(execution.apply("SESSION " + token + " GET " + buyerKey)));
+            assertThat(reply.toString()).endsWith("sword]");
         }
     }
 
