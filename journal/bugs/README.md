@@ -13,11 +13,11 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Fresh reads failed above a round trip of 300 ms](fresh-reads-with-a-slow-round-trip.md)
 - [A router gave an erased reply to a call that had joined its original](joined-call-returns-erased-reply.md)
 - [One `TOKENMERGE` stalled a router](large-token-merge-stalls-router.md)
-- [An evicted entry hides a lost write (open)](evicted-entry-hides-lost-write.md)
+- [An evicted entry hid a lost write](evicted-entry-hides-lost-write.md)
 - [A request ID from the future could not be cancelled](future-request-id-cannot-be-cancelled.md)
 - [A forced recovery refused the folded entry of a kept write (partly open)](kept-write-refused-after-fold.md)
 - [A router's clock hid a forced recovery from a client without `SPLITS`](router-clock-hides-recovery.md)
-- [A slow `CALL` that reads a changing key never succeeds (open)](slow-call-of-changing-key.md)
+- [A slow `CALL` that read a changing key never succeeded](slow-call-of-changing-key.md)
 - [After a syntax error, a library of 0.3.0 erased a folded entry](syntax-error-erases-folded-entry.md)
 - [A transaction checked the token only for its first key](participant-ignores-lost-token.md)
 - [A repeated `DEL` with reordered keys ran again after `ERASETAG`](reordered-delete-after-erasure.md)
@@ -218,6 +218,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Idle connections kept a coordinator out of the quorum](idle-quorum-connections.md)
 - [An elected coordinator that no storage node reached blocked all failovers](isolated-coordinator-resigns.md)
 - [A process that no coordinator reaches cannot connect to a restarted node](isolated-process-and-restarted-node.md)
+- [A process that reached only the other coordinators was never heard](only-the-elected-coordinator-listened.md)
+- [A coordinator that nobody could connect to stayed elected](unreachable-coordinator-stayed-elected.md)
 - [A primary without a coordinator did not exclude its blank follower](late-exclusion-of-a-blank-follower.md)
 - [A flipped bit in `learned-coordinators` kept a node from rejoining](learned-coordinators-checksum.md)
 - [Old metadata removed a member's current disk from the list](list-version-issued-twice.md)
@@ -268,6 +270,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A cut-off router never answered a command for an unknown pool](unknown-pool-on-a-cut-off-router.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
 - [A split used the margin of free space, and ignored a pin](split-admission.md)
+- [A pin did not stop a split whose switch a former coordinator had requested](pin-missed-a-former-switch.md)
+- [A router without coordinators never found a shard that was split and drained](router-never-found-split-shard.md)
 - [Empty coordinators never learned a split whose group was removed](split-of-a-removed-group.md)
 - [A split ended all three members for lack of file descriptors](split-without-descriptors.md)
 
@@ -285,6 +289,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [One failure at the start of a replacement needed a forced recovery](failure-as-a-replacement-begins.md)
 - [A forced recovery duplicated a traded item, and nothing reported it](half-done-trade-is-not-named.md)
 - [A forced recovery from a clone dropped writes that its holder had logged](clone-missed-writes-with-unsaved-commit.md)
+- [A forced recovery dropped the writes that followed a move's switch](handoff-tail-reuses-sequences.md)
 - [No command recovered the last of three hosts](lone-survivor-recovery.md)
 - [One lost disk together with damaged stores](lost-disk-and-stores.md)
 - [After an upgrade from 0.1.0, a move needed a second recovery](lost-handoff-of-format-1.md)
@@ -439,6 +444,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`check-stop` counted a dead coordinator](check-stop-dead-coordinator.md)
 - [`node check-stop` permitted a stop that ended the writes](check-stop-ignores-full-member.md)
 - [`check-stop` counted dead coordinators of an external ZooKeeper](check-stop-with-external-zookeeper.md)
+- [`node check-stop` overlooked failed links and expired certificates](check-stop-ignored-links.md)
+- [`status` said `ready` for shards that took no writes](ready-while-a-shard-took-no-writes.md)
 - [One host's idle connections displaced other hosts' logins](idle-connections-displace-logins.md)
 - [JSON output passed a player's control characters to the terminal](json-passed-control-characters.md)
 - [The last user of the users file could not be removed](last-user-keeps-access.md)
@@ -455,6 +462,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A cluster with Ed25519 or P-521 keys never served](tls-key-types.md)
 - [Thousands of incomplete requests ended a process without any secret](unauthenticated-connection-count.md)
 - [An upgrade right after an election ended the routers of the earlier release](upgrade-overlooks-routers.md)
+- [The connections of a lost host blocked `cluster upgrade`](dead-connection-blocked-upgrade.md)
 - [A client without a secret ended a coordinator](zookeeper-client-port.md)
 - [One peer could fill a coordinator's log](zookeeper-log-flood.md)
 - [The certificate alert ended when the certificate expired](certificate-alert-ended-at-expiry.md)
