@@ -104,7 +104,14 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         output = new ReplyBuffer(channel, server.getChannelBufferLimit());
         account = new CreditAccount(server.getPool(), this);
         connection = connectionFactory.apply(loop.router(), this);
-        input = new RequestReader(environment, account, connection, output, server.getSpillFiles(), this::deferService);
+        input = new RequestReader(
+                environment,
+                account,
+                connection,
+                output,
+                server.getSpillFiles(),
+                server.getSettings().getRecordBytes(),
+                this::deferService);
         replyDelay = new ReplyDelay(environment, connection, input, output, this::deferService);
         activity = new ClientActivity(
                 channel, account, connection, input, output, new ConnectionTimer(environment, this::deferService));
@@ -233,6 +240,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
+    public long measureUnreservedBytes() {
+        return input.getUnreservedBytes();
+    }
+
+    @Override
     public void executeTask(Runnable task) {
         environment.execute(task);
     }
@@ -258,7 +270,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 connection.evictWaitingCommands();
             }
             input.evictIncompleteInput();
-            endEviction();
+            if (input.canSpillInput()) {
+                input.spillInput(_ -> endEviction());
+            } else {
+                endEviction();
+            }
         }
     }
 
