@@ -82,6 +82,13 @@ public final class BackgroundLoad implements AutoCloseable {
         }
     }
 
+    /** See {@link FeatureLoad#expectForcedRecovery}. */
+    void expectForcedRecovery() {
+        if (features != null) {
+            features.expectForcedRecovery();
+        }
+    }
+
     /** Ends the load, checks its history against the live cluster, and returns the report of {@code bench}. */
     public JsonNode stopAndVerify() throws IOException {
         Files.createFile(stopFile);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisException;
@@ -43,6 +44,7 @@ final class FeatureLoad implements AutoCloseable {
     private final long[] expectedGold = new long[WALLET_COUNT];
 
     private final AtomicInteger tradeCount = new AtomicInteger();
+    private final AtomicBoolean isRefusalAllowed = new AtomicBoolean();
     private final FutureTask<Boolean> tradeTask = new FutureTask<>(this::runTrades);
     private final List<RunningCommand> splitCommands = new ArrayList<>();
     private volatile boolean isStopped;
@@ -64,6 +66,11 @@ final class FeatureLoad implements AutoCloseable {
         int expectedCount = tradeCount.get() + 2;
         await().atMost(WAIT_TIMEOUT).until(() -> tradeTask.isDone() || tradeCount.get() >= expectedCount);
         assertNoFailure();
+    }
+
+    /** A participant's entry is open-ended until its next read, so a forced recovery may refuse that one read, although it keeps the trade. */
+    void expectForcedRecovery() {
+        isRefusalAllowed.set(true);
     }
 
     /** The split races with the moves and with the caller's next fault, so it may be refused. */
@@ -121,12 +128,23 @@ final class FeatureLoad implements AutoCloseable {
                             .withRequestId(tradeId));
             expectedGold[sellerIndex] += price;
             expectedGold[buyerIndex] -= price;
-            assertWallet(session, buyerIndex);
+            assertParticipantWallet(session, buyerIndex);
             assertWallet(session, random.nextInt(WALLET_COUNT));
             tradeCount.incrementAndGet();
             Thread.sleep(TRADE_INTERVAL);
         }
         return true;
+    }
+
+    private void assertParticipantWallet(Session session, int walletIndex) {
+        try {
+            assertWallet(session, walletIndex);
+        } catch (ShardgateException error) {
+            if (!error.getErrorCode().equals("BADTOKEN") || !isRefusalAllowed.getAndSet(false)) {
+                throw error;
+            }
+            assertWallet(session, walletIndex);
+        }
     }
 
     private void assertWallet(Session session, int walletIndex) {

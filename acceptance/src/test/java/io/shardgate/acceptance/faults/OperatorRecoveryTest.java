@@ -63,6 +63,7 @@ class OperatorRecoveryTest {
                     .allMatch(node -> node.get("running").asBoolean()));
             assertThat(status.at("/groups/0/serving").asBoolean()).isFalse();
 
+            load.expectForcedRecovery();
             cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
                     .assertSuccess();
             load.waitForRecovery();
