@@ -240,12 +240,13 @@ class InProcessClusterTest {
                             List.of(new LogEntry(group.term(), new ShardWrite(0, 1_000, List.of()).encodePayload())));
         }
 
-        // The primary starts first, because the two followers alone could begin a term without the entry.
-        Stream.of(group.primary(), group.syncFollower(), group.asyncFollower()).forEach(this::startStorage);
+        // One follower stays down until the failure, because the two could begin a term without the entry.
+        Stream.of(group.syncFollower(), group.primary()).forEach(this::startStorage);
 
         assertThat(storageProcesses.get(group.primary()).getFailure())
                 .succeedsWithin(TIMEOUT, InstanceOfAssertFactories.THROWABLE)
                 .hasStackTraceContaining("sequence=1000");
+        startStorage(group.asyncFollower());
         for (String nodeId : STORAGE_IDS) {
             assertThat(directory.resolve(nodeId)).isDirectoryNotContaining("glob:**/quarantine-*");
             try (Stream<Path> stores = Files.list(directory.resolve(nodeId).resolve("live/stores"))) {
