@@ -83,10 +83,6 @@ final class CapacityMonitor implements AutoCloseable {
 
     private void updateMeasurements() throws IOException {
         StoreCatalog.Usage usage = stores.measureUsage();
-        long targetBytes = MIN_RESERVE_BYTES
-                + usage.storeCount() * SpaceReserve.STORE_METADATA_BYTES
-                + usage.unflushedBytes()
-                + Math.min(usage.sizeBytes() / 4, MAX_COMPACTION_RESERVE_BYTES);
         space = measureSpace(usage);
         stores.adaptToSpace(space);
         if (usage.storeCount() != countedStoreCount
@@ -96,18 +92,29 @@ final class CapacityMonitor implements AutoCloseable {
             nextDescriptorCountNanos = System.nanoTime() + DESCRIPTOR_COUNT_INTERVAL.toNanos();
             descriptors = descriptorBudget.countDescriptors();
         }
-        reserve.resizeReserve(Math.min(targetBytes, space.totalBytes() / 16), space.getMinAvailableBytes() * 4);
+        reserve.resizeReserve(computeReserveBytes(usage, space.totalBytes()), space.getMinAvailableBytes() * 4);
+    }
+
+    private static long computeReserveBytes(StoreCatalog.Usage usage, long totalBytes) {
+        long targetBytes = MIN_RESERVE_BYTES
+                + usage.storeCount() * SpaceReserve.STORE_METADATA_BYTES
+                + usage.unflushedBytes()
+                + Math.min(usage.sizeBytes() / 4, MAX_COMPACTION_RESERVE_BYTES);
+        return Math.min(targetBytes, totalBytes / 16);
     }
 
     /** The reserve is read first, so that a concurrent release cannot make the sum too small. */
     private VolumeSpace measureSpace(StoreCatalog.Usage usage) throws IOException {
         long reserveBytes = reserve.getSizeBytes() - usage.unflushedBytes();
         FileStore fileStore = reserve.getFileStore();
+        long freeBytes = fileStore.getUsableSpace();
+        long totalBytes = fileStore.getTotalSpace();
         return new VolumeSpace(
-                fileStore.getUsableSpace(),
-                fileStore.getTotalSpace(),
+                freeBytes,
+                totalBytes,
                 reserveBytes,
                 usage.sizeBytes(),
-                usage.backlog());
+                usage.backlog(),
+                reserve.computeMissingBytes(computeReserveBytes(usage, totalBytes)));
     }
 }

@@ -36,6 +36,24 @@ class DiskSpaceTest {
     }
 
     @Test
+    void writesThatWaitedForAStoreReachItInBatchesOfItsLimit() {
+        StorageHost follower = scenario.getAsyncFollower(0);
+        follower.killProcess();
+        follower.setMaxBatchBytes(VALUE.length());
+        follower.startProcess();
+        scenario.cluster.waitUntilHealthy();
+        Fault stall = follower.getProcess().stallLane(WorkerLane.APPLY);
+        for (int index = 0; index < 20; index++) {
+            assertThat(scenario.runCommand("SET", getKey(index), VALUE)).hasToString("OK");
+        }
+
+        stall.endFault();
+        scenario.runForMillis(2_000);
+
+        assertThat(follower.getLargestBatchBytes()).isBetween((long) VALUE.length(), 2L * VALUE.length());
+    }
+
+    @Test
     void refusalLeavesTheRequestIdUnusedAndARetryGetsItsStoredReply() {
         assertThat(incrementCounter("before").getElement(1).getText()).isEqualTo("1");
         members.forEach(this::fillByOtherProgram);

@@ -26,6 +26,9 @@ public interface ShardStore {
         applyBatch(changes, sequence);
     }
 
+    /** Returns the size at which a batch should end. One table file holds it, and must fit into the reserve for its compaction. Does not block. */
+    long getMaxBatchBytes();
+
     /** Makes the batches applied before the call durable. */
     void flushStore();
 

@@ -88,6 +88,12 @@ public final class SpaceReserve {
         releaseDeficit(byteCount, 0);
     }
 
+    /** Returns by how much {@link #resizeReserve} would extend the reserve if there were space. */
+    public long computeMissingBytes(long targetBytes) {
+        long currentBytes = sizeBytes;
+        return IS_SUPPORTED && currentBytes < targetBytes / 8 * 7 ? targetBytes - currentBytes : 0;
+    }
+
     /** Changes the size toward {@code targetBytes}, unless it is near. Growth leaves {@code minFreeBytes} free. */
     public synchronized void resizeReserve(long targetBytes, long minFreeBytes) throws IOException {
         if (mayBeSparse && IS_SUPPORTED && sizeBytes > 0 && fileStore.getUsableSpace() > sizeBytes + minFreeBytes) {
@@ -97,7 +103,7 @@ public final class SpaceReserve {
         }
         if (sizeBytes > 2 * targetBytes) {
             truncateFile(targetBytes);
-        } else if (IS_SUPPORTED && sizeBytes < targetBytes / 8 * 7 && isGrowthDue(targetBytes, minFreeBytes)) {
+        } else if (computeMissingBytes(targetBytes) > 0 && isGrowthDue(targetBytes, minFreeBytes)) {
             long newSizeBytes = Math.min(targetBytes, sizeBytes + fileStore.getUsableSpace() - minFreeBytes);
             if (newSizeBytes > sizeBytes) {
                 boolean _ = path.toFile().createNewFile();

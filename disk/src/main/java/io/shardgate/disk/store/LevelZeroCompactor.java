@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.LevelMetaData;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
@@ -23,7 +22,7 @@ final class LevelZeroCompactor {
 
     private LevelZeroCompactor() {}
 
-    /** Compacts one file into the next level. Returns false if the remaining input fits, or if the step cannot run now. */
+    /** Compacts one file into a lower level. Returns false if the remaining input fits, or if the step cannot run now. */
     static boolean compactNextFile(RocksDB database, RocksResources resources) throws RocksDBException {
         List<LevelMetaData> levels = database.getColumnFamilyMetaData().levels();
         LevelMetaData levelZero = levels.getFirst();
@@ -31,15 +30,24 @@ final class LevelZeroCompactor {
         if (levelZero.files().isEmpty() || levelZero.size() + baseLevel.size() <= resources.getCompactionLimitBytes()) {
             return false;
         }
-        Options storeOptions = resources.getOpenOptions();
-        // A file of level 0 can overlap the whole base level, so an oversized base level must shrink first.
-        boolean isBaseOversized =
-                baseLevel.size() > storeOptions.maxBytesForLevelBase() && baseLevel.level() < levels.size() - 1;
-        SstFileMetaData oldestFile = Collections.min(
-                (isBaseOversized ? baseLevel : levelZero).files(),
-                Comparator.comparingLong(SstFileMetaData::largestSeqno));
-        int outputLevel = baseLevel.level() + (isBaseOversized ? 1 : 0);
-        return compactFile(database, resources, oldestFile, outputLevel, storeOptions.targetFileSizeBase());
+        long limitBytes = resources.getCompactionLimitBytes();
+        long outputFileBytes = resources.getOpenOptions().targetFileSizeBase();
+        SstFileMetaData file = findOldestFile(levelZero);
+        int level = baseLevel.level();
+        // A file of level 0 can overlap a whole level, and so can its output, which must be compacted in turn.
+        long mergedBytes = file.size() + baseLevel.size();
+        long lowerBytes = level + 1 < levels.size() ? levels.get(level + 1).size() : 0;
+        if (level > 1 && mergedBytes + lowerBytes > limitBytes) {
+            // RocksDB's own compaction into the empty level between the two cuts its output to fit the level below.
+            return compactFile(database, resources, file, Math.max(1, level - 2), outputFileBytes);
+        } else if (mergedBytes > limitBytes && !baseLevel.files().isEmpty()) {
+            return compactFile(database, resources, findOldestFile(baseLevel), level + 1, outputFileBytes);
+        }
+        return compactFile(database, resources, file, level, outputFileBytes);
+    }
+
+    private static SstFileMetaData findOldestFile(LevelMetaData level) {
+        return Collections.min(level.files(), Comparator.comparingLong(SstFileMetaData::largestSeqno));
     }
 
     /**

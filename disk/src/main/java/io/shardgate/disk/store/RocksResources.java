@@ -44,6 +44,7 @@ final class RocksResources implements AutoCloseable {
     private final Deque<AbstractNativeReference> references = new ArrayDeque<>();
     private final long memoryBytes;
     private final long memtableBudgetBytes;
+    private final long stepBytes;
     private final RateLimiter rateLimiter;
     private final SstFileManager fileManager;
     private final RocksEventListener eventListener;
@@ -61,6 +62,7 @@ final class RocksResources implements AutoCloseable {
         NativeLibrary.loadLibrary();
         this.memoryBytes = memoryBytes;
         memtableBudgetBytes = Math.min(memoryBytes / 2, Math.max(volumeBytes / 48, 1 << 20));
+        stepBytes = Math.max(volumeBytes / 128, 512 << 10);
         int compactionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
         Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW);
         Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
@@ -73,7 +75,7 @@ final class RocksResources implements AutoCloseable {
         inspectOptions = createReadOptions(cache, logger).setMaxOpenFiles(20).setSkipStatsUpdateOnDbOpen(true);
         openOptions = createReadOptions(cache, logger);
         configureWrites(openOptions, cache, memoryBytes);
-        limitCompactionSizes(openOptions, volumeBytes);
+        limitCompactionSizes(openOptions);
         eventListener = registerReference(new RocksEventListener());
         openOptions.setListeners(List.of(eventListener));
         try {
@@ -99,6 +101,11 @@ final class RocksResources implements AutoCloseable {
     /** Returns the size of all active memtables above which the largest should be flushed. */
     long getMemtableBudgetBytes() {
         return memtableBudgetBytes;
+    }
+
+    /** A memtable exceeds its size by up to one batch, and a flush writes up to four memtables into one file. */
+    long getMaxBatchBytes() {
+        return stepBytes / 4;
     }
 
     /** Makes the stores that are opened from now on read only the blocks that a caller asks for. */
@@ -250,8 +257,7 @@ final class RocksResources implements AutoCloseable {
     }
 
     /** Makes one compaction fit into a quarter of the reserve, because deletions and other programs may have taken all other space. */
-    private static void limitCompactionSizes(Options options, long volumeBytes) {
-        long stepBytes = Math.max(volumeBytes / 128, 512 << 10);
+    private void limitCompactionSizes(Options options) {
         options.setWriteBufferSize(Math.min(options.writeBufferSize(), stepBytes))
                 .setMaxBytesForLevelBase(Math.min(options.maxBytesForLevelBase(), 2 * stepBytes))
                 .setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 2));

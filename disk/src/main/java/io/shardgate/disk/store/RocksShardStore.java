@@ -72,6 +72,11 @@ final class RocksShardStore implements ShardStore {
     }
 
     @Override
+    public long getMaxBatchBytes() {
+        return context.resources().getMaxBatchBytes();
+    }
+
+    @Override
     public void applyBatch(List<RowChange> changes, long sequence) {
         writeBatch(changes, sequence, false);
     }

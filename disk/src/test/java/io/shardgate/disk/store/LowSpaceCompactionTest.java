@@ -21,8 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompactionOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 /** Deletions must free space although little of it is left for their compactions. */
 class LowSpaceCompactionTest {
@@ -77,7 +79,7 @@ class LowSpaceCompactionTest {
                 database.delete(resources.getWriteOptions(), createKey(index));
             }
 
-            compactWithinLimit(database, resources);
+            compactWithinLimit(database, resources, () -> {});
 
             assertThat(database.getLongProperty("rocksdb.live-sst-files-size")).isLessThan(fullBytes * 8 / 10);
         }
@@ -102,8 +104,49 @@ class LowSpaceCompactionTest {
 
             LevelZeroCompactor.splitWideFiles(database, resources);
 
-            compactWithinLimit(database, resources);
+            compactWithinLimit(database, resources, () -> {});
             assertThat(database.getProperty("rocksdb.num-files-at-level5")).isEqualTo("0");
+        }
+    }
+
+    /** Each file fits the limit alone, but no two do. The deletions fit into one block, which cannot be split, and overlap the whole last level. */
+    @Test
+    void levelZeroIsCompactedIfEachOfItsFilesFitsAlone() throws IOException, RocksDBException {
+        try (RocksResources resources = new RocksResources(CatalogFixture.MEMORY_BYTES, VOLUME_BYTES);
+                RocksDB database = openFilledDatabase(resources)) {
+            long fullBytes = database.getLongProperty("rocksdb.live-sst-files-size");
+            resources.setCompactionLimit(0);
+            for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
+                try (WriteBatch batch = new WriteBatch()) {
+                    for (int index = fileIndex; index < ROW_COUNT; index += 16) {
+                        batch.put(createKey(index), createRandomBytes(-index, 8_000));
+                    }
+                    database.write(resources.getWriteOptions(), batch);
+                }
+                database.flush(resources.getFlushOptions());
+            }
+            for (int index = 0; index < ROW_COUNT; index += 10) {
+                database.delete(resources.getWriteOptions(), createKey(index));
+            }
+            database.flush(resources.getFlushOptions());
+
+            compactWithinLimit(database, resources, () -> {
+                if (!LevelZeroCompactor.compactNextFile(database, resources)) {
+                    LevelZeroCompactor.splitWideFiles(database, resources);
+                }
+            });
+
+            assertThat(database.getLongProperty("rocksdb.live-sst-files-size")).isLessThan(fullBytes * 92 / 100);
+        }
+    }
+
+    @Test
+    void flushOfAllMemtablesFitsIntoTheReserve() throws IOException {
+        try (RocksResources resources = new RocksResources(CatalogFixture.MEMORY_BYTES, VOLUME_BYTES)) {
+            Options options = resources.getOpenOptions();
+
+            assertThat(options.maxWriteBufferNumber() * (options.writeBufferSize() + resources.getMaxBatchBytes()))
+                    .isLessThan(VOLUME_BYTES / 16 - (1 << 20));
         }
     }
 
@@ -125,12 +168,14 @@ class LowSpaceCompactionTest {
     }
 
     /** A step also waits for the deletion of the previous one's input. */
-    private static void compactWithinLimit(RocksDB database, RocksResources resources) {
+    private static void compactWithinLimit(
+            RocksDB database, RocksResources resources, StoreCalls.Operation preparation) {
         await().atMost(Duration.ofMinutes(1))
                 .pollInterval(Duration.ofMillis(20))
                 .ignoreException(RocksDBException.class)
                 .untilAsserted(() -> {
                     resources.setCompactionLimit(LIMIT_BYTES);
+                    preparation.runOperation();
                     database.compactRange();
                 });
     }

@@ -41,6 +41,8 @@ public abstract class DiskHost extends Host {
 
     private int imageVersion;
     private long volumeBytes;
+    private long maxBatchBytes = Long.MAX_VALUE;
+    private long largestBatchBytes;
     private int volumeLimitCount;
     private long foreignBytes;
     private long reserveBytes;
@@ -164,6 +166,26 @@ public abstract class DiskHost extends Host {
     /** Adds {@code byteCount} to the reported size of each store and checkpoint, but not to the used space. */
     public final void setStorePaddingBytes(long byteCount) {
         storePaddingBytes = byteCount;
+    }
+
+    /** Applies to the stores that are opened later. */
+    public final void setMaxBatchBytes(long byteCount) {
+        maxBatchBytes = byteCount;
+    }
+
+    final long getMaxBatchBytes() {
+        return maxBatchBytes;
+    }
+
+    final void recordBatch(List<RowChange> changes) {
+        long byteCount =
+                changes.stream().mapToLong(change -> change.value().length).sum();
+        largestBatchBytes = Math.max(largestBatchBytes, byteCount);
+    }
+
+    /** Returns the most bytes of values that any store has got in one batch. */
+    public final long getLargestBatchBytes() {
+        return largestBatchBytes;
     }
 
     public final VolumeSpace getVolumeSpace() {

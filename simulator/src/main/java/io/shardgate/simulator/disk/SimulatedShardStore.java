@@ -50,6 +50,11 @@ final class SimulatedShardStore implements ShardStore {
     }
 
     @Override
+    public long getMaxBatchBytes() {
+        return disk.host.getMaxBatchBytes();
+    }
+
+    @Override
     public void applyBatch(List<RowChange> changes, long sequence) {
         checkFiles(DAMAGE_DETECTION_PROBABILITY);
         disk.performWrite(DiskOperation.APPLY_BATCH, () -> addBatch(changes, sequence));
@@ -61,6 +66,7 @@ final class SimulatedShardStore implements ShardStore {
             disk.checkUsage(false, storeId + " got sequence=" + sequence + " after " + rows.getSequence());
         }
         rows.applyBatch(changes, sequence);
+        disk.host.recordBatch(changes);
         if (random.nextBoolean(0.1)) {
             rows.purgeDiscardedRows();
             durableRows.purgeDiscardedRows();

@@ -46,7 +46,9 @@ final class WriteBack {
         this.handle = handle;
         this.tail = tail;
         this.snapshots = snapshots;
-        batchBytes = Math.min(MAX_BATCH_BYTES, context.settings().tailBytes() / 8);
+        batchBytes = Math.min(
+                Math.min(MAX_BATCH_BYTES, context.settings().tailBytes() / 8),
+                handle.getStore().getMaxBatchBytes());
     }
 
     /** Returns the first log index that a restart would need in order to rebuild the replica. */
