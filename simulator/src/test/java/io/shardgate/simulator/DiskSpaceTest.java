@@ -9,6 +9,7 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,28 @@ class DiskSpaceTest {
         assertThat(members).allMatch(Host::isRunning);
         fullHost.setForeignBytes(0);
         scenario.checkRecovery();
+    }
+
+    /** The primary's log still continues the follower's, so no snapshot replaces the store that takes its space. */
+    @Test
+    @ExpectedFailure("the last index of the full follower")
+    void followerWithoutAnySpaceCatchesUpAfterTheDeletionOfAllKeys() {
+        StorageHost follower = scenario.getAsyncFollower(0);
+        for (int index = 0; index < 100; index++) {
+            writeUntilSuccess("SET", getKey(index), VALUE);
+        }
+        fillByOtherProgram(follower);
+        follower.setReserveBytes(5_000);
+        scenario.runForMillis(1_000);
+
+        for (int index = 0; index < 100; index++) {
+            assertThat(scenario.runCommand("DEL", getKey(index))).hasToString("1");
+        }
+        scenario.runForMillis(60_000);
+
+        assertThat(follower.getStatus().lastIndex())
+                .as("the last index of the full follower")
+                .isEqualTo(scenario.getPrimary(0).getStatus().lastIndex());
     }
 
     @Test

@@ -18,15 +18,27 @@ import org.junit.jupiter.api.Test;
 /** More keys expire in a full group than its reserve lets it delete. */
 class ExpiryInFullGroupTest {
     private static final int KEY_COUNT = 1_000;
-    private static final long VOLUME_BYTES = 8_000_000;
 
     private final Scenario scenario = new Scenario(1, 1);
 
     @Test
+    void everyExpiredKeyIsAbsentIfItsSpaceReturns() {
+        fillGroup();
+
+        scenario.runForMillis(90_000);
+
+        assertEveryKeyIsAbsent();
+    }
+
+    @Test
     @ExpectedFailure("NOSPACE")
-    void everyExpiredKeyIsAbsent() {
+    void everyExpiredKeyIsAbsentIfAnotherProgramTakesItsSpace() {
         expireKeysInFullGroup();
 
+        assertEveryKeyIsAbsent();
+    }
+
+    private void assertEveryKeyIsAbsent() {
         for (int index = 0; index < KEY_COUNT; index++) {
             assertThat(scenario.runCommand("GET", formatKey(index))).hasToString("null");
         }
@@ -57,22 +69,18 @@ class ExpiryInFullGroupTest {
                         && !Reply.parseReply(reply.reply()).isNull());
     }
 
-    /** The free space shrinks until the group refuses deletions, which it does before the keys expire. */
     private void expireKeysInFullGroup() {
+        FullVolumes.keepFreeBytes(scenario, fillGroup() - 15_000, 20_000);
+    }
+
+    /** The group refuses deletions before the keys expire. Returns the free bytes of each member. */
+    private long fillGroup() {
         String steps = IntStream.range(0, KEY_COUNT)
                 .mapToObj(index -> " 5 SET " + formatKey(index) + " value PX 60000")
                 .collect(Collectors.joining());
         assertThat(scenario.runCommand(("TXN" + steps).split(" ")).getElement(0))
                 .hasToString("1");
-        long freeBytes = 500_000;
-        for (int step = 0; step < 350; step++) {
-            freeBytes -= scenario.runCommand("DEL", "absent").isError() ? 0 : 5_000;
-            for (StorageHost host : scenario.cluster.getGroupHosts(0)) {
-                host.setVolumeBytes(VOLUME_BYTES);
-                host.setForeignBytes(VOLUME_BYTES - freeBytes - host.getImage().getUsedBytes());
-            }
-            scenario.runForMillis(200);
-        }
+        return FullVolumes.fillUntilDeletionsAreRefused(scenario, "absent");
     }
 
     private static String formatKey(int index) {

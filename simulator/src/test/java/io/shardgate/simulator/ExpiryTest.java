@@ -121,17 +121,9 @@ class ExpiryTest {
     @Test
     void fullGroupDeletesExpiredKeysWithinAPartOfItsReserve() {
         createKeys(1_000, 60_000);
-        // A volume of this size is full below 100,000 available bytes, and a follower stops at half of that.
-        long volumeBytes = 8_000_000;
-        long freeBytes = 500_000;
-        for (int step = 0; step < 320; step++) {
-            freeBytes -= scenario.runCommand("DEL", key).isError() ? 0 : 5_000;
-            for (StorageHost host : scenario.cluster.getGroupHosts(0)) {
-                host.setVolumeBytes(volumeBytes);
-                host.setForeignBytes(volumeBytes - freeBytes - host.getImage().getUsedBytes());
-            }
-            scenario.runForMillis(200);
-        }
+        long freeBytes = FullVolumes.fillUntilDeletionsAreRefused(scenario, key);
+        // The members do not regain the space that they had, so the allowance is not renewed.
+        FullVolumes.keepFreeBytes(scenario, freeBytes - 15_000, 14_000);
         assertThat(scenario.runCommand("DEL", key + 0).getText()).startsWith("NOSPACE");
 
         List<String> unsweptKeys = listStoredKeys();

@@ -15,6 +15,7 @@ import io.shardgate.simulator.runtime.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,21 @@ class SlowWriteTest {
     }
 
     /** Beside small writes, slow commits at first limit the chunks to 100 a second. This value has 160. */
+    @Test
+    void largeHsetThatExecutesForLongerThanTheRequestTimeoutGetsItsReply() {
+        String fields = IntStream.range(0, 10_000)
+                .mapToObj(index -> " item:" + index + " 1")
+                .collect(Collectors.joining());
+        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
+        List<Reply> replies = scenario.startPipeline("HSET items" + fields);
+        scenario.runForMillis(10_000);
+        assertThat(replies).isEmpty();
+
+        stall.endFault();
+
+        assertThat(scenario.awaitFirst(replies)).hasToString("10000");
+    }
+
     @Test
     void pacingOfChunksCausesNoTimeout() {
         Scenario scenario = new Scenario(1, 1);

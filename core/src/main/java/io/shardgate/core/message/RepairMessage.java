@@ -26,6 +26,7 @@ public sealed interface RepairMessage extends Message {
      * @param copiedShardIds the shards whose store is a copy that no scrub has confirmed
      * @param copyOrigins the checkpoints of those copies that a move has made
      * @param disputes replaces tag 44 of release 0.2.0
+     * @param hasRegainedSpace the group is full, and the sender has about as much space as when it became so
      */
     @Tag(200)
     record StoreReport(
@@ -46,7 +47,8 @@ public sealed interface RepairMessage extends Message {
             @Tag(41) List<Integer> copiedShardIds,
             @Tag(42) List<CopyOrigin> copyOrigins,
             @Tag(43) long diskId,
-            @Tag(72) List<ShardDispute> disputes)
+            @Tag(72) List<ShardDispute> disputes,
+            @Tag(780) boolean hasRegainedSpace)
             implements RepairMessage {
         /** The sender may be on the other side of a split of {@code shardId} or of its parent. */
         public boolean isDamaged(int shardId) {

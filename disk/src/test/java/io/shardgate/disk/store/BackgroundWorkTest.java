@@ -13,6 +13,7 @@ import io.shardgate.disk.fault.FileInterceptor;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
 import io.shardgate.disk.file.SpaceReserve;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,6 +125,21 @@ class BackgroundWorkTest extends InterceptorTestBase {
 
             assertThat(write).succeedsWithin(TIMEOUT);
             assertThat(listKeys(store)).contains("row-00000100");
+        }
+    }
+
+    /** Another program takes the space that the reserve has released for the flush, and only that. */
+    @Test
+    @ExpectedFailure("No space left on device")
+    void flushSucceedsAfterOneOfItsWritesHasMetAFullVolume() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            writeRows(store, 100);
+            interceptor.failLaterCalls(0, 1, FileInterceptor.ENOSPC, CallKind.WRITE);
+
+            store.flushStore();
+
+            assertThat(interceptor.clearFault()).isOne();
         }
     }
 

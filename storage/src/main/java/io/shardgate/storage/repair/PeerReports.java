@@ -236,7 +236,8 @@ public final class PeerReports {
                         .flatMap(storeId -> Stream.ofNullable(lineage.findOrigin(storeId)))
                         .toList(),
                 data.member().getDiskId(),
-                new DisputedStores(data).describeDisputes());
+                new DisputedStores(data).describeDisputes(),
+                context.space().hasRegainedSpace());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
@@ -278,6 +279,12 @@ public final class PeerReports {
                 .toList();
         hasPeerWithLowSpace = levels.stream().anyMatch(level -> level != SpaceLevel.NORMAL);
         context.space().setPeerLevels(levels);
+        if (listRecentReports().stream()
+                .anyMatch(report -> !report.isBlank()
+                        && report.hasRegainedSpace()
+                        && report.commitIndex() >= data.log().getLastIndex())) {
+            context.space().renewExpiryAllowance();
+        }
     }
 
     private static PeerDamage classifyDamage(int shardId, List<StoreReport> reports, List<StoreReport> recentReports) {

@@ -89,6 +89,10 @@ public final class SpaceGuard {
 
     private long appendBudgetBytes = Long.MAX_VALUE;
     private long bytesAppendedWhileFull;
+
+    /** The value of {@link #appendBudgetBytes} when the group's level last changed. */
+    private long initialBudgetBytes = Long.MAX_VALUE;
+
     private long blockedCopyBytes;
     private long blockedCopyNanos;
 
@@ -125,6 +129,21 @@ public final class SpaceGuard {
             byteCount += change.key().length + change.value().length;
         }
         return canAppendWrites && byteCount <= disk.getVolumeSpace().getMinAvailableBytes() / (isSweep ? 32 : 16);
+    }
+
+    /** Returns whether the group is full, and the entries since then have returned nearly all space that they took from this member. */
+    public boolean hasRegainedSpace() {
+        return groupLevel == SpaceLevel.FULL
+                && canAppendWrites
+                && initialBudgetBytes - appendBudgetBytes
+                        <= disk.getVolumeSpace().getMinAvailableBytes() / 32;
+    }
+
+    /** Requires a peer that has committed the whole log, and for which {@link #hasRegainedSpace} holds. */
+    public void renewExpiryAllowance() {
+        if (hasRegainedSpace()) {
+            bytesAppendedWhileFull = 0;
+        }
     }
 
     /** Counts a log entry, which takes its size once in the log and once in a store. A catch-up outruns the measurements. */
@@ -269,6 +288,7 @@ public final class SpaceGuard {
                     peerLevels);
             groupLevel = newLevel;
             bytesAppendedWhileFull = 0;
+            initialBudgetBytes = appendBudgetBytes;
         }
     }
 }

@@ -85,7 +85,8 @@ class RebuildTrackerTest {
                     List.of(),
                     List.of(),
                     0,
-                    List.of());
+                    List.of(),
+                    false);
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }
