@@ -105,4 +105,7 @@ Each row is one run of `large-write-moves` on 32 cores. These runs did not alter
 **Unexplained.** The write of 1,333 ms came about 6 s after the abort, while commits took 3 ms and the source's tail grew. The guess was the deletion of the target's stores. But
 three files that were truncated at 160 MB/s each, on a volume with `discard`, did not slow direct reads beside them.
 
+A later attempt to trace it, with 1,500 writes/s of 16 KB on four shared cores, was limited by the CPU with and without the move: the slowest writes took 10.6 and 10.5 s. No store logged a write stall, and the move completed.
+That neither shows nor excludes a defect. The trace needs a host on which the disk is the limit.
+
 On a busy host, with 1,500 writes/s of 16 KB, a first version without the slow start of the copy aborted after 2 s with a slowest write of 164 ms, against 101 ms in the control.

@@ -28,5 +28,28 @@ One of the 12 members in the second run had only 0.8 MiB free and no reserve bef
 
 **Tests.** `LowSpaceCompactionTest`. `FullDiskTest` now also fills volumes just after a burst of writes, and keeps them below their margin while it expects `NOSPACE`.
 
-**Still open.** The finder's script failed once on the merged code, on a host with a load of about 100: 2 of 4 groups still refused writes 90 s after the deletions. In each, at least two members
-had freed nothing and wrote few table files, with 1.6 to 3.3 MiB free. The cause is not traced.
+## Three further causes
+
+The finder's script then failed once on the merged code: 2 of 4 groups still refused writes after 90 s. The host's load was a wrong guess. On one core, the writers were slow and every member kept its reserve.
+With one group on four cores, the script failed at once, and a log of each pass showed the levels:
+
+| Cause | Fix |
+|---|---|
+| A file of level 0 had 4 MiB, the size of the whole reserve. A batch could have 4 MiB although a memtable has 0.5, and a flush writes all waiting memtables into one file. | A batch ends at a quarter of a memtable's limit on that volume |
+| That file was compacted only together with the base level, which did not fit although the file alone did | It goes to an empty level two above the base level. RocksDB's own compactions then cut it to fit each lower level, which also keeps one block of deletions from overlapping the whole store. |
+| Each failed pass released more of the reserve. That space counted as free, so further writes or the other program took it. | The margin rises by what the reserve lacks |
+
+Splitting a file of one block at every key was rejected: a thousand deletions would take a thousand files.
+
+With one group on four cores, writes resumed within 3 s in 4 of 4 runs, two with `HDEL` and two with `DEL`. With 0.3 to 1 MiB free, they resumed within 7 s in 3 of 3. In one of those, the other
+program had taken a released reserve. That member restarted its node, and was rebuilt.
+
+**Cost.** Batches are smaller on volumes below 2 GiB. A backlog that exceeds the free space passes through up to two more levels. Neither was measured.
+
+**Tests.** `LowSpaceCompactionTest.levelZeroIsCompactedIfEachOfItsFilesFitsAlone`, `CapacityMonitorTest` and `DiskSpaceTest.writesThatWaitedForAStoreReachItInBatchesOfItsLimit`.
+
+## Still open: a follower without space
+
+A follower that has stopped for lack of space gets no deletion. It is rebuilt only once its peers have discarded the entries that it lacks, because its store and their logs may otherwise be a shard's second copy.
+An idle group never discards them. A fix needs both peers to give up those entries when a copy of their stores would fit; that was not built.
+`DiskSpaceTest.followerWithoutAnySpaceCatchesUpAfterTheDeletionOfAllKeys` is the expected failure.

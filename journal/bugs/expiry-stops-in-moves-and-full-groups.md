@@ -10,6 +10,12 @@
 A full group deletes expired keys within a sixteenth of its limit of available space, of which the sweep may use half. Without that bound, a million expired keys would use the space that resolutions of transactions need.
 After an error, a read deletes half as many keys, and gets the error of a single one.
 
-**Remaining.** Beyond that allowance, such a read still gets `NOSPACE`. So does the tester's case, in which another program keeps filling the volumes. Which condition refuses it there is unknown. A shard with one intact copy deletes nothing, because that would outdate the copy of an absent member.
+**A second fix.** That allowance was never renewed, although a deletion returns its space once the log and the store are compacted. It now is, when the primary and a follower that has committed the whole log
+each have about as much space as when the group became full. The primary's own space would not do, because a follower's volume may be the one that another program fills. The cost is one skippable field in `StoreReport`.
 
-**Test.** `ExpiryTest.sweepContinuesDuringAMove` and `fullGroupDeletesExpiredKeysWithinAPartOfItsReserve`. The error reply has none.
+**Remaining.** If that space does not return, a read still gets `NOSPACE` once the allowance is used. A shard with one intact copy deletes nothing, because that would outdate the copy of an absent member.
+
+Hiding the key without an entry was rejected. Take two runs in which no member can write, and a read meets an expired key. In one, nothing else happens. In the other, all members then restart with clocks before the deadline.
+Their disks equal those of a run without that read, so they return the key. The first read must therefore not report it as absent, and the primary cannot tell the two runs apart. Nobody else has checked this argument.
+
+**Tests.** `ExpiryTest.sweepContinuesDuringAMove` and `fullGroupDeletesExpiredKeysWithinAPartOfItsReserve`, and `ExpiryInFullGroupTest`, which also has the expected failure. The error reply has none.

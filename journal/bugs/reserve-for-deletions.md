@@ -51,5 +51,6 @@ Two attempts failed:
 RocksDB's event listener had been thought unusable, but only its callbacks for errors throw. A batch now keeps the part for deletions. The listener releases it as a flush begins, for that store alone, and only if the flush then fits.
 
 A program can still take that one deficit before the flush writes it, and the node then restarts. Preventing that needs table files in space that is already allocated, which RocksDB does not offer.
+Nor can the flush be repeated: the Java binding lacks `Resume`, and the automatic recovery [can deadlock](close-deadlock-on-full-volume.md). `BackgroundWorkTest.flushSucceedsAfterOneOfItsWritesHasMetAFullVolume` is the expected failure.
 
 The tests are `FlushReserveTest` and `BackgroundWorkTest.onlyAFlushThatBeginsTakesThePartOfTheReserveForDeletions`.

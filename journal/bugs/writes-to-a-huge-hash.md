@@ -8,6 +8,9 @@ directory once for each added field.
 **Fix.** `HashPages` remembers the last path and the last row, so sorted fields read each row once. Added fields are folded in with one copy.
 The same load then wrote all 2.5 million fields.
 
+That claim was withdrawn once, since a command still reads up to one page for each field, and could exceed the request timeout of 1.5 s. An ordered command no longer has that timeout, and the retry of a `CALL` gets the result of
+the first execution. On four cores of a busy host, the load then had no error in 250 commands. They took a median of 0.13 s at first, and 0.7 to 1.2 s from 1.6 million fields on.
+
 **Cost.** None.
 
-**Test.** `CommandWorkTest.hmgetReadsEachPageOnceAndRepliesInArgumentOrder` counts the lookups of this path, which reads and writes share.
+**Test.** `CommandWorkTest.hmgetReadsEachPageOnceAndRepliesInArgumentOrder` counts the lookups of this path, which reads and writes share. `SlowWriteTest.largeHsetThatExecutesForLongerThanTheRequestTimeoutGetsItsReply` covers the timeout.

@@ -7,6 +7,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SkippedRangeCountTest {
@@ -29,7 +30,8 @@ class SkippedRangeCountTest {
         }
 
         int maxRangeCount = heartbeats.stream()
-                .flatMap(envelope -> ((Heartbeat) envelope.message()).shards().stream())
+                .flatMap(envelope -> Stream.ofNullable(((Heartbeat) envelope.message()).shards()))
+                .flatMap(List::stream)
                 .mapToInt(report -> report.lostRanges().size())
                 .max()
                 .orElseThrow();

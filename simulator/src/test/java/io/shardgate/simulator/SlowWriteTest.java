@@ -37,9 +37,9 @@ class SlowWriteTest {
         scenario.checkRecovery();
     }
 
-    /** Beside small writes, slow commits at first limit the chunks to 100 a second. This value has 160. */
     @Test
     void largeHsetThatExecutesForLongerThanTheRequestTimeoutGetsItsReply() {
+        Scenario scenario = new Scenario(1, 1);
         String fields = IntStream.range(0, 10_000)
                 .mapToObj(index -> " item:" + index + " 1")
                 .collect(Collectors.joining());
@@ -53,6 +53,7 @@ class SlowWriteTest {
         assertThat(scenario.awaitFirst(replies)).hasToString("10000");
     }
 
+    /** Beside small writes, slow commits at first limit the chunks to 100 a second. This value has 160. */
     @Test
     void pacingOfChunksCausesNoTimeout() {
         Scenario scenario = new Scenario(1, 1);

@@ -1,0 +1,14 @@
+# The soak failed on growing descriptors
+
+**Found by** a model that ran `tools/soak.py` for 6 minutes after it had gained trades and a backup.
+
+**Symptom.** The storage nodes' descriptors rose from 260 to over 400. Each compaction of level 0 added a small file of request records, whose keys ascend, so that no later compaction rewrote it.
+
+**Cause.** The first guess was the retention, but the soak sets that to one minute. A listing of one store's files in the seventh minute showed every record since the start, and no range deletion.
+Records are freed only by the [confirmed clocks](../watermark-expires-ids.md) of two members, which takes ten minutes of uptime each. The soak killed two members of each group about every five minutes.
+The manual still had a removed rule by which one such clock sufficed.
+
+**Fix.** The files are bounded by the retention, plus the time for which a group lacks two such members. The product is unchanged: one confirmed clock that is wrong, and a short error of the others, would otherwise refuse current IDs.
+The soak now gives the kills of each group's second member to its third, and runs for at least 30 minutes. The number of faults and the rule for a flat figure are the same. It no longer kills two different members of a group.
+
+**Test.** `tools/soak.py`.
