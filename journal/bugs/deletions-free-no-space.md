@@ -48,6 +48,9 @@ program had taken a released reserve. That member restarted its node, and was re
 
 **Tests.** `LowSpaceCompactionTest.levelZeroIsCompactedIfEachOfItsFilesFitsAlone`, `CapacityMonitorTest` and `DiskSpaceTest.writesThatWaitedForAStoreReachItInBatchesOfItsLimit`.
 
+`SmallVolumeTest` then failed once, just as its nearly full primary switched over; the error itself was not recorded. A resend that gets `NOSPACE` gives `TIMEOUT`, and the next write of that slot `CLUSTERDOWN`,
+which the test did not repeat. It now does, but only after a `TIMEOUT`. That this was the cause is inferred.
+
 ## Still open: a follower without space
 
 A follower that has stopped for lack of space gets no deletion. It is rebuilt only once its peers have discarded the entries that it lacks, because its store and their logs may otherwise be a shard's second copy.

@@ -11,4 +11,9 @@ The manual still had a removed rule by which one such clock sufficed.
 **Fix.** The files are bounded by the retention, plus the time for which a group lacks two such members. The product is unchanged: one confirmed clock that is wrong, and a short error of the others, would otherwise refuse current IDs.
 The soak now gives the kills of each group's second member to its third, and runs for at least 30 minutes. The number of faults and the rule for a flat figure are the same. It no longer kills two different members of a group.
 
-**Test.** `tools/soak.py`.
+In one run at 600 operations/s on four shared cores, with 36 kills and 67 pauses, the descriptors fell from 583 to 317 in the eleventh minute and stayed flat. No client check failed.
+
+**Still open.** That run failed on one node's disk use, which rose from 162 to 196 MiB. Its stores had every receipt of a trade since the start. `ReceiptRetention` frees none for 30 minutes after an election, because a forced recovery
+may have ended just before it. A fix needs the time of the last recovery in the metadata; it was not built.
+
+**Tests.** `tools/soak.py`. `HalfDoneTradeTest.receiptsAreDiscardedAlthoughACoordinatorWasElectedMeanwhile` is the expected failure.

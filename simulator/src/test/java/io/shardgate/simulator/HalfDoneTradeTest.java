@@ -15,7 +15,9 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,22 @@ class HalfDoneTradeTest extends RecoveryFixture {
         assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS))
                 .hasSize(1);
         assertThat(checkTransactions().watermarkMillis()).isPositive();
+    }
+
+    @Test
+    @ExpectedFailure("the receipts after 35 minutes")
+    void receiptsAreDiscardedAlthoughACoordinatorWasElectedMeanwhile() {
+        runTrade(false);
+        scenario.runForMillis(TimeUnit.MINUTES.toMillis(10));
+        Host coordinator = scenario.getElectedCoordinator();
+        coordinator.killProcess();
+        coordinator.startProcess();
+
+        scenario.runForMillis(TimeUnit.MINUTES.toMillis(25));
+
+        assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS))
+                .as("the receipts after 35 minutes")
+                .isEmpty();
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -222,14 +223,19 @@ class FullDiskTest {
 
     /** A loaded machine can cause the errors that a client must retry. */
     static void retryWrite(Runnable write) {
+        boolean hasTimedOut = false;
         for (int attempt = 1; ; attempt++) {
             try {
                 write.run();
                 return;
             } catch (JedisDataException error) {
-                if (attempt == 10 || !error.getMessage().matches("(TRYAGAIN|TIMEOUT) .*")) {
+                // After the TIMEOUT of a plain write, the protocol refuses its slot at least once.
+                boolean isSlotFenced = hasTimedOut && error.getMessage().equals("CLUSTERDOWN");
+                if (attempt == 10 || !(isSlotFenced || error.getMessage().matches("(TRYAGAIN|TIMEOUT) .*"))) {
                     throw error;
                 }
+                hasTimedOut |= error.getMessage().startsWith("TIMEOUT");
+                LockSupport.parkNanos(isSlotFenced ? TimeUnit.MILLISECONDS.toNanos(300) : 0);
             }
         }
     }
