@@ -64,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--backup", action="store_true", help="run a continuous backup, and check two restores of it")
     local.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/shardgate")
     local.add_argument("--groups", type=int, default=2, choices=range(2, 9))
-    local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 90 shards")
+    local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 70 shards")
     local.add_argument("--splits", type=int, help="about this many splits follow the first 4; by default 2 a minute")
     local.add_argument("--pool-shards", type=int, default=0, help="shards of a second pool with half of the players")
     local.add_argument("--tls", action="store_true", help="use TLS on every connection; needs openssl")

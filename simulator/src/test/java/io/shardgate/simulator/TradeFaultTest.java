@@ -115,12 +115,15 @@ class TradeFaultTest extends TradeFixture {
                         .getText())
                 .startsWith("TIMEOUT");
         delay.endFault();
-        scenario.runForMillis(400);
+        scenario.runForMillis(20);
 
-        for (int readIndex = 0; readIndex < 10; readIndex++) {
-            assertThat(execution.apply("SESSION " + token + " GET " + buyerKey).toString())
-                    .endsWith("sword]");
-        }
+        // A read may time out at the lock, which stays until its node reports the intent.
+        List<String> replies = IntStream.range(0, 10)
+                .mapToObj(_ ->
+                        execution.apply("SESSION " + token + " GET " + buyerKey).toString())
+                .toList();
+        assertThat(replies).allMatch(reply -> reply.startsWith("-TIMEOUT") || reply.endsWith("sword]"));
+        assertThat(replies.getLast()).endsWith("sword]");
     }
 
     @Test
