@@ -181,7 +181,10 @@ def run_local(arguments: argparse.Namespace) -> int:
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)
         settings.has_hash_tag_order = lambda: not cluster.is_first_release
         settings.has_ordered_wait = settings.has_trades = arguments.upgrade_from is None
-        settings.has_legacy_trade_sessions = arguments.rolling_upgrade_from is None
+        if arguments.rolling_upgrade_from and b" 0.3.0\n" in subprocess.check_output([first_launcher, "--version"]):
+            settings.is_earlier_router = lambda address: any(
+                router.get_address() == address and router.launcher == first_launcher for router in cluster.routers
+            )
         archive = Archive(cluster, arguments.seed, settings.duration_seconds) if arguments.backup else None
         create_driver: Callable[[Cluster, int, float, float], FaultDriver] = DRIVERS[arguments.faults]
         if arguments.upgrade_from or arguments.rolling_upgrade_from:

@@ -99,6 +99,8 @@ class Attempt:
     is_multiplexed: bool = False
     # True for a CALL on a connection without TRANSACTIONS, SPLITS and ENTRIES.
     is_legacy: bool = False
+    # True for a trade_read that a router of release 0.3.0 may have answered.
+    has_earlier_router: bool = False
     # True if CALL sent an open-ended entry.
     has_open_ended_entry: bool = False
     # True if CALL sent the unfolded entry of a child, which any member may then answer.

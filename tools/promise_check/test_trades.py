@@ -39,3 +39,17 @@ class TradeCheckerTest(unittest.TestCase):
         for rule, name, changes in cases:
             with self.subTest(rule):
                 self.assertEqual(list_violated_rules(name, **changes), {rule})
+
+    def test_only_a_legacy_read_by_entry_on_an_earlier_router_may_miss_a_trade(self) -> None:
+        read: dict[str, Any] = {"entries": {"b": 0}, "gold": {"b": 0}, "is_legacy": True, "has_earlier_router": True}
+        self.assertEqual(list_violated_rules("second_read", **read), set())
+        cases: list[dict[str, Any]] = [
+            {"is_legacy": False},
+            {"has_earlier_router": False},
+            {"entries": {"a": 0}, "gold": {"a": 0}},
+            {"entries": {"b": 0, "c": 0}, "gold": {"b": 0, "c": 0}},
+        ]
+        for changes in cases:
+            with self.subTest(changes):
+                rules = list_violated_rules("second_read", **read | changes)
+                self.assertEqual(rules, {"session read before a seen trade"})

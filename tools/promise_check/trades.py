@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from .client import RecordingClient, Session, build_transaction
@@ -42,18 +42,13 @@ class Trade:
 
 
 class TradeWorkload:
-    def __init__(self, client: RecordingClient, traders: list[str], has_legacy_sessions: bool) -> None:
+    def __init__(self, client: RecordingClient, traders: list[str], is_earlier_router: Callable[[str], bool]) -> None:
         self.client = client
-        self.has_legacy_sessions = has_legacy_sessions
+        self.is_earlier_router = is_earlier_router
         self.generator = client.generator
         self.traders = traders
         self.identifiers = itertools.count()
         self.unknown_trades: list[Trade] = []
-
-    def create_session(self) -> Session:
-        session = self.client.create_session(f"trader{next(self.identifiers)}")
-        session.is_legacy &= self.has_legacy_sessions
-        return session
 
     async def send_trade(self, trade: Trade, session: Session | None) -> bool:
         """Uses CALL if there is no session. Returns whether the attempt got the trade's result."""
@@ -76,9 +71,10 @@ class TradeWorkload:
     ) -> bool:
         router = self.client.select_router()
         attempt = self.client.begin_attempt(kind, "", router, session)
-        attempt.is_final = is_final
+        attempt.is_final, attempt.has_earlier_router = is_final, self.is_earlier_router(router.address)
         steps: list[Command] = [["HMGET", format_key(trader, "wallet"), "position", "gold"] for trader in traders]
         reply = await self.client.execute_request(attempt, router, traders, build_transaction(steps), session)
+        attempt.has_earlier_router |= self.is_earlier_router(router.address)
         if attempt.outcome == "OK":
             for trader, (position, gold) in zip(traders, reply[1], strict=True):
                 attempt.entries[trader], attempt.gold[trader] = int(position or 0), int(gold or 0)
@@ -96,10 +92,10 @@ class TradeWorkload:
             self.unknown_trades.append(trade)
 
     async def run_worker(self, duration_seconds: float) -> None:
-        own_session = self.create_session()
+        own_session = self.client.create_session(f"trader{next(self.identifiers)}")
         while self.client.get_time() < duration_seconds:
             if self.generator.random() < 0.01:
-                own_session = self.create_session()
+                own_session = self.client.create_session(f"trader{next(self.identifiers)}")
             session = own_session if self.generator.random() < 0.7 else None
             traders = self.generator.sample(self.traders, self.generator.choice([2, 2, 2, 3, 5]))
             if self.generator.random() < 0.5:
@@ -187,11 +183,18 @@ class TradeChecker:
         """Each read of `session` must reflect the trades that those of `attempts` which ended before it have seen."""
         by_end_time = sorted(attempts, key=lambda attempt: attempt.end_time, reverse=True)
         required_positions: dict[str, int] = {}
+        # A legacy session learns only the entry of each request's first wallet, and a router of 0.3.0 reads by that entry.
+        entry_positions: dict[str, int] = {}
         for read in sorted(attempts, key=lambda attempt: attempt.start_time):
             while by_end_time and by_end_time[-1].end_time < read.start_time:
-                self.add_required_positions(required_positions, by_end_time.pop())
-            if read.kind == "trade_read" and read.session == session and is_behind(read, required_positions):
-                yield Violation(rule, [read])
+                earlier = by_end_time.pop()
+                self.add_required_positions(required_positions, earlier)
+                trader, position = next(iter(earlier.entries.items()))
+                entry_positions[trader] = max(position, entry_positions.get(trader, 0))
+            if read.kind == "trade_read" and read.session == session:
+                is_read_by_entry = read.is_legacy and read.has_earlier_router and len(read.entries) == 1
+                if is_behind(read, entry_positions if is_read_by_entry else required_positions):
+                    yield Violation(rule, [read])
 
 
 def is_behind(read: Attempt, required_positions: dict[str, int]) -> bool:

@@ -66,8 +66,8 @@ class LoadSettings:
     has_ordered_wait: bool = True
     # False if the run starts below format level 4.
     has_trades: bool = True
-    # False beside routers of release 0.3.0, which break P7 for a session without TRANSACTIONS.
-    has_legacy_trade_sessions: bool = True
+    # Takes a router's address, and returns True while that router runs release 0.3.0.
+    is_earlier_router: Callable[[str], bool] = lambda _: False
     # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
     has_hash_tag_order: Callable[[], bool] = lambda: True
 
@@ -88,7 +88,7 @@ class Workload:
             InventoryWorker(client, f"{prefix}-inventory-{index}") for index in range(INVENTORY_WORKER_COUNT)
         ]
         self.trade_workloads = (
-            [TradeWorkload(client, self.players[-TRADER_COUNT:], settings.has_legacy_trade_sessions)]
+            [TradeWorkload(client, self.players[-TRADER_COUNT:], settings.is_earlier_router)]
             if settings.has_trades
             else []
         )
