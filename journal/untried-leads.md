@@ -14,15 +14,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Recovery | During a split, `group recover --dry-run` predicted a loss for both children in 2 of 8 runs, although the recovery lost nothing (seen). |
 | Epoch | Two failovers with an external ZooKeeper took about 16 s on an overloaded host (seen). |
 
-These checks are weaker than they were, by the reading of independent models:
-
-| Check | What it excuses |
-|---|---|
-| `LedgerWorkload` | A refused token of the original cluster, even if the refusal preceded the restore |
-| The simulator's `ShardChecker` | The sequence of every reply to a cancellation that was delivered twice, even of the one that logged it |
-| `ThirdCopyBatchingTest` | One slow reply; it bounds each send and the mean |
-| `OutvotedPointRestoreTest` | It runs no restore. The command's refusal is tested only with a copy's points. |
-
 These arguments that no fix exists await an independent attempt to refute them: [a copy that writes first](bugs/cluster-copy-writes-into-archive.md), a migration's unfenced replica,
 [a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),
 [a readmission beside a lost disk](bugs/readmission-beside-a-lost-disk.md), and the replies that futures retain.

@@ -1,4 +1,4 @@
-// The Node participant of ClientConformanceTest, which describes the workload.
+// The Node participant of ConformanceLoad, which describes the workload.
 // Arguments: the CA's certificate file, the password, the routers, this participant's name and all names.
 import assert from "node:assert/strict";
 import { randomBytes, randomInt } from "node:crypto";

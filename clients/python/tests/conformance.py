@@ -1,4 +1,4 @@
-"""The Python participants of ClientConformanceTest, which describes the workload.
+"""The Python participants of ConformanceLoad, which describes the workload.
 
 Arguments: the CA's certificate file, the password, the routers, this participant's name and all names.
 The participant "blocking" runs the same workload through the blocking client, from several threads.

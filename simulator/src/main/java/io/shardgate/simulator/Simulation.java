@@ -204,6 +204,9 @@ public final class Simulation {
         if (features.hasFullTokens()) {
             workload.fillTokens();
         }
+        if (random.nextBoolean()) {
+            workload.startSplitReaders();
+        }
         StaleRouter staleRouter = new StaleRouter(cluster, players, checkers.shards());
         IntConsumer burstStarter = shardId -> {
             workload.startBurst(shardId);

@@ -7,6 +7,7 @@ import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.Collections;
 import java.util.List;
@@ -45,9 +46,9 @@ class AbandonedPoolWriteTest extends PoolScenario {
         assertThat(replies).map(reply -> reply.getText().split(" ", 2)[0]).containsExactly("ERR", "1", "2");
     }
 
-    /** The router is cut off, so that it never learns of the pool. */
+    /** The router is cut off, so that it never learns of the pool. It notices the 15 s only as one of its refreshes fails. */
     @ParameterizedTest
-    @CsvSource({"0, 20000, CLUSTERDOWN", "1500, 1600, TIMEOUT"})
+    @CsvSource({"0, 18000, CLUSTERDOWN", "1500, 1600, TIMEOUT"})
     void pipelineOfWritesToANewPoolWaitsOnlyOnce(long orderedTimeoutMillis, long waitMillis, String errorCode) {
         createCluster(2, new PoolSpecification("eu", 2, EVEN_REGION));
         scenario.router.killProcess();
@@ -59,8 +60,12 @@ class AbandonedPoolWriteTest extends PoolScenario {
 
         List<Reply> replies = scenario.startPipeline(
                 Collections.nCopies(20, "SET {@asia:1}:level 1").toArray(String[]::new));
-        scenario.runForMillis(waitMillis);
+        long startNanos = scenario.context.scheduler().getNowNanos();
+        scenario.awaitFirst(replies);
+        scenario.runForMillis(10);
 
+        assertThat(scenario.context.scheduler().getNowNanos() - startNanos)
+                .isLessThan(waitMillis * Durations.MILLISECOND);
         assertThat(replies).hasSize(20).allMatch(reply -> reply.hasErrorPrefix(errorCode));
         partition.endFault();
         scenario.runForMillis(5_000);

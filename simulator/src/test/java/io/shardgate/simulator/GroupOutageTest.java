@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.MapMessage.OutageNotice;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -50,18 +51,19 @@ class GroupOutageTest {
 
     /** The pipeline is longer than the router's window, and begins before the outage is known. */
     @ParameterizedTest
-    @CsvSource({"0, 20000, CLUSTERDOWN", "1500, 1600, TIMEOUT"})
+    @CsvSource({"0, 15600, CLUSTERDOWN", "1500, 1600, TIMEOUT"})
     void longPipelineOfReadsOfSeveralSlotsWaitsOnlyOnce(long orderedTimeoutMillis, long waitMillis, String errorCode) {
-        scenario.router.killProcess();
-        scenario.router.setOrderedTimeout(orderedTimeoutMillis);
-        scenario.router.startProcess();
-        scenario.submitDeposit();
-        members.subList(0, 2).forEach(StorageHost::killProcess);
+        Scenario singleGroup = new Scenario(
+                1,
+                ClusterSettings.createDefault(1, 1, 16),
+                cluster -> cluster.getRouters().getFirst().setOrderedTimeout(orderedTimeoutMillis));
+        singleGroup.submitDeposit();
+        singleGroup.cluster.getGroupHosts(0).subList(0, 2).forEach(StorageHost::killProcess);
 
-        List<Reply> replies = scenario.startPipeline(IntStream.range(0, 400)
-                .mapToObj(index -> "MGET {b}:%d {p%d}:name {q%d}:level".formatted(index, index, index))
+        List<Reply> replies = singleGroup.startPipeline(IntStream.range(0, 400)
+                .mapToObj(index -> "MGET {p%d}:name {q%d}:level".formatted(index, index))
                 .toArray(String[]::new));
-        scenario.runForMillis(waitMillis);
+        singleGroup.runForMillis(waitMillis);
 
         assertThat(listFirstWords(replies)).hasSize(400).containsOnly(errorCode);
     }

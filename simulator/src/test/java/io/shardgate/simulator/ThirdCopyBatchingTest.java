@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.runtime.Durations.MICROSECOND;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,21 +11,28 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.TimingSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ThirdCopyBatchingTest {
     private static final long INTERVAL_MILLIS = 30;
 
-    private final Scenario scenario = new Scenario(
-            1,
-            ClusterSettings.createDefault(1, 2, 1),
-            cluster -> cluster.listStorageHosts()
-                    .forEach(host -> host.setThirdCopyIntervalNanos(INTERVAL_MILLIS * MILLISECOND)));
-    private final StorageHost primary = scenario.getPrimary(0);
-    private final StorageHost syncFollower = scenario.getSyncFollower(0);
-    private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
+    /** With the default duration, one worker task in fifty takes up to 6 ms, which is more than the delay under test. */
+    private static final TimingSettings SHORT_TASKS =
+            new TimingSettings(100 * MICROSECOND, 10 * MICROSECOND, 0.1, 1, 1000);
+
+    private Scenario scenario;
+    private StorageHost primary;
+    private StorageHost syncFollower;
+    private StorageHost asyncFollower;
+
+    ThirdCopyBatchingTest() {
+        createCluster(TimingSettings.DEFAULT);
+    }
 
     @Test
     void asyncFollowerGetsEveryEntryInFewAppends() {
@@ -41,24 +49,15 @@ class ThirdCopyBatchingTest {
         assertThat(scenario.getAsyncFollower(0)).isEqualTo(asyncFollower);
     }
 
-    /** A single write's latency would include the simulated worker tasks, of which one in fifty takes up to 6 ms in any case. */
     @Test
     void stalledSyncFollowerDelaysAWriteByAtMostFiveMilliseconds() {
+        createCluster(SHORT_TASKS);
         long usualNanos = startBatching();
         scenario.network.holdMessages(hasReceiver(syncFollower));
         long startNanos = scenario.context.scheduler().getNowNanos();
 
         for (int index = 0; index < 100; index++) {
-            long lastIndex = primary.getStatus().lastIndex();
-            List<Envelope> appends =
-                    scenario.recordMessages(Scenario.hasEntryAfter(lastIndex).and(hasReceiver(asyncFollower)));
-            List<Message> answers =
-                    scenario.probeWrite(primary, 1, primary.getStatus().term());
-            scenario.runUntil(() -> primary.getStatus().lastIndex() > lastIndex);
-            long appendNanos = scenario.context.scheduler().getNowNanos();
-            scenario.awaitFirst(appends);
-            assertThat(scenario.context.scheduler().getNowNanos() - appendNanos).isLessThanOrEqualTo(5 * MILLISECOND);
-            measureReplyNanos(answers);
+            assertThat(measureWriteNanos()).isLessThan(usualNanos + 5 * MILLISECOND);
         }
         long meanNanos = (scenario.context.scheduler().getNowNanos() - startNanos) / 100;
         assertThat(meanNanos).isLessThan(usualNanos + MILLISECOND);
@@ -77,6 +76,18 @@ class ThirdCopyBatchingTest {
         long usualNanos = startBatching();
 
         assertThat(measureReplyNanos(scenario.probeFreshRead(asyncFollower))).isLessThan(usualNanos);
+    }
+
+    private void createCluster(TimingSettings timing) {
+        scenario = new Scenario(
+                1,
+                ClusterSettings.createDefault(1, 2, 1)
+                        .withBehavior(timing, DiskSettings.DEFAULT, StorageLimits.DEFAULT),
+                cluster -> cluster.listStorageHosts()
+                        .forEach(host -> host.setThirdCopyIntervalNanos(INTERVAL_MILLIS * MILLISECOND)));
+        primary = scenario.getPrimary(0);
+        syncFollower = scenario.getSyncFollower(0);
+        asyncFollower = scenario.getAsyncFollower(0);
     }
 
     /** Returns the slowest of several writes. Afterwards, the asynchronous follower lacks a committed entry. */

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(ints = {2, FormatLevels.MAX_SUPPORTED})
 class UndeclaredRestoreTest extends AbandonedHistoryFixture {
+    private static final List<String> KEYS =
+            IntStream.range(0, 100).mapToObj(index -> "key" + index).toList();
+
     UndeclaredRestoreTest(int formatLevel) {
         super(formatLevel);
     }
@@ -61,6 +66,37 @@ class UndeclaredRestoreTest extends AbandonedHistoryFixture {
 
         assertHostsChangeNothing(laterHosts);
         assertThat(cluster.fetchStatus().groups()).hasSize(3);
+    }
+
+    /** The later hosts have the longest logs, with values of every key that the restore has undone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterHostsUndoNoWriteOnAnyShard(boolean isGroup) {
+        setKeys("saved");
+        Backup keyBackup = takeBackup();
+        startServers();
+        List<StorageHost> laterHosts = isGroup ? addGroup() : List.of(replaceMember(2));
+        if (isGroup) {
+            moveShard(3);
+        }
+        setKeys("undone");
+        setKeys("undone again");
+        stopServers();
+        copyFilesBack(keyBackup);
+        startServers();
+        assertThat(KEYS).allMatch(key -> runCommand("GET", key).equals("saved"));
+        setKeys("new");
+
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(10);
+
+        assertThat(cluster.listStorageHosts()).allMatch(Host::isRunning);
+        assertThat(cluster.fetchStatus().groups()).allMatch(GroupStatus::isHealthy);
+        assertThat(KEYS).allMatch(key -> runCommand("GET", key).equals("new"));
+    }
+
+    private void setKeys(String value) {
+        assertThat(KEYS).allMatch(key -> runCommand("SET", key, value).equals("OK"));
     }
 
     @Test

@@ -7,11 +7,14 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -256,21 +259,31 @@ class WrongClockTest {
         assertIncrements(createRequestId(0));
     }
 
-    /** The coordinators' correct clocks admit the ID. A step of a router's clock alone does not, because it could be wrong. */
-    @Test
-    void correctingOnlyTheRouterRestoresWrites() {
-        List<Host> hosts = new ArrayList<>(members);
-        hosts.add(scenario.router);
-        setClocks(hosts, -DAY_MILLIS);
-        restartHosts(hosts);
-        assertIncrements(createRequestId(-DAY_MILLIS));
+    /** The coordinators' correct clocks admit the ID even before the correction, and the step of one clock must not end that. */
+    @ParameterizedTest
+    @CsvSource({"2,true", "2,false", "24,true"})
+    void correctingOnlyTheRouterRestoresWrites(int offsetHours, boolean isWrongAtCreation) {
+        Consumer<SimulatedCluster> setWrongClocks = cluster -> {
+            setClocks(cluster.listStorageHosts(), -offsetHours * 60 * MINUTE_MILLIS);
+            setClocks(cluster.getRouters(), -offsetHours * 60 * MINUTE_MILLIS);
+        };
+        if (isWrongAtCreation) {
+            scenario = new Scenario(1, ClusterSettings.createDefault(1, 1, 1), setWrongClocks);
+        } else {
+            setWrongClocks.accept(scenario.cluster);
+            restartHosts(Stream.concat(members.stream(), scenario.cluster.getRouters().stream())
+                    .toList());
+        }
+        assertIncrements(createRequestId(-offsetHours * 60 * MINUTE_MILLIS));
+        assertIncrements("order-1");
+        assertIncrements(createRequestId(0));
 
         setClocks(List.of(scenario.router), 0);
-        scenario.runForMillis(5_000);
 
-        assertThat(sendIncrement(createRequestId(0)))
-                .as("a current ID after the router's correction")
-                .isEqualTo(String.valueOf(++expectedCount));
+        for (int count = 0; count < 100; count++) {
+            assertIncrements(createRequestId(0));
+            scenario.runForMillis(100);
+        }
     }
 
     @Test

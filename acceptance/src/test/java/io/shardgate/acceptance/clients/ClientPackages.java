@@ -1,21 +1,27 @@
 package io.shardgate.acceptance.clients;
 
-import static io.shardgate.acceptance.fixture.RunningCommand.CHECKOUT_DIRECTORY;
 import static io.shardgate.acceptance.fixture.RunningCommand.findProgram;
 import static io.shardgate.acceptance.fixture.RunningCommand.findPythonInterpreter;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 
+import io.shardgate.acceptance.fixture.RunningCommand;
 import java.nio.file.Path;
 import java.util.List;
 
 /**
- * A conformance program uses only the installed package of its client. Each method builds that package, installs it under
+ * A conformance program uses only the installed package of its client. Each method builds that package of {@code checkout}, installs it under
  * {@code directory}, and returns the program's command line.
  */
 final class ClientPackages {
     private ClientPackages() {}
 
-    static List<String> installNodeProgram(Path directory) {
+    /** The jars of the checkout precede the classes of this build. */
+    static List<String> installJavaProgram(Path checkout, Path directory) {
+        runProgram(checkout.resolve("bin/package"), "--directory", directory).assertSuccess();
+        return RunningCommand.createJavaCommand(directory + "/lib/*:", JavaParticipant.class.getName());
+    }
+
+    static List<String> installNodeProgram(Path checkout, Path directory) {
         findProgram("npm");
         String script = """
                 export npm_config_audit=false npm_config_fund=false
@@ -29,13 +35,13 @@ final class ClientPackages {
                 npm install --ignore-scripts ../source/*.tgz
                 cp -R ../source/dist/{examples,test} .
                 """;
-        runProgram("bash", "-ec", script, CHECKOUT_DIRECTORY.resolve("clients/node"), directory)
+        runProgram("bash", "-ec", script, checkout.resolve("clients/node"), directory)
                 .assertSuccess();
         return List.of(
                 "node", directory.resolve("application/test/conformance.js").toString());
     }
 
-    static List<String> installPythonProgram(Path directory) {
+    static List<String> installPythonProgram(Path checkout, Path directory) {
         String interpreter = findPythonInterpreter("import setuptools, pip; from hiredis import PushNotification");
         String script = """
                 mkdir -p "$1/source"
@@ -45,7 +51,7 @@ final class ClientPackages {
                 "$2" -m pip install --no-index --no-deps --target application ./*.whl
                 cp -R "$0"/{examples,tests/conformance.py} application
                 """;
-        runProgram("bash", "-ec", script, CHECKOUT_DIRECTORY.resolve("clients/python"), directory, interpreter)
+        runProgram("bash", "-ec", script, checkout.resolve("clients/python"), directory, interpreter)
                 .assertSuccess();
         return List.of(
                 interpreter, directory.resolve("application/conformance.py").toString());

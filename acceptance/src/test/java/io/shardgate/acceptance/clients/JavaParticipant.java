@@ -1,7 +1,9 @@
 package io.shardgate.acceptance.clients;
 
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.client.ClientSettings;
 import io.shardgate.client.Command;
 import io.shardgate.client.Commands;
 import io.shardgate.client.Session;
@@ -9,19 +11,63 @@ import io.shardgate.client.ShardgateClient;
 import io.shardgate.client.Transaction;
 import io.shardgate.client.Transaction.Comparison;
 import io.shardgate.client.TransactionResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
-/** The workload of {@link ClientConformanceTest} on the Java client. */
+/** The workload of {@link ConformanceLoad} on the Java client. */
 record JavaParticipant(ShardgateClient client) {
     static final String NAME = "java";
     static final int INITIAL_GOLD = 100;
 
     /** One in each quarter of the slots. */
     private static final List<String> HASH_TAGS = List.of("a", "b", "c", "d");
+
+    /** Takes the certificate file, the password, the routers, its name and the names of all participants, and prints its round count. */
+    public static void main(String[] arguments) throws Exception {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+            failure.printStackTrace();
+            System.exit(1);
+        });
+        try (ShardgateClient client =
+                connectClient(Path.of(arguments[0]), arguments[1], List.of(arguments[2].split(",", -1)))) {
+            JavaParticipant participant = new JavaParticipant(client);
+            Thread reader =
+                    Thread.ofPlatform().start(() -> participant.runReader(List.of(arguments[4].split(",", -1))));
+            long roundCount = participant.runWriter();
+            reader.join();
+            System.out.println(roundCount);
+        }
+    }
+
+    static ShardgateClient connectClient(Path certificateFile, String password, List<String> routers)
+            throws IOException, GeneralSecurityException {
+        KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+        trustStore.load(null, null);
+        try (InputStream input = Files.newInputStream(certificateFile)) {
+            trustStore.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+        }
+        TrustManagerFactory trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trustManagers.init(trustStore);
+        SSLContext sslContext = SSLContext.getInstance("TLS");
+        sslContext.init(null, trustManagers.getTrustManagers(), null);
+        return ShardgateClient.connectToCluster(new ClientSettings(routers)
+                .setSslContext(sslContext)
+                .setPassword(password)
+                .setCallTimeout(WAIT_TIMEOUT));
+    }
 
     static List<String> listKeys(String name) {
         return HASH_TAGS.stream().map(hashTag -> "{" + hashTag + "}:" + name).toList();

@@ -39,6 +39,7 @@ final class CoordinatorCluster implements AutoCloseable {
 
     private final Path directory;
     private final Function<String, Map<String, String>> coordinatorVariables;
+    private final List<String> coordinatorOptions;
     private final int coordinatorPort = Ports.reserveRange(17);
     private final int routerPort = coordinatorPort + 6;
     private final Map<String, String> ipAddressesByNodeId = new HashMap<>();
@@ -48,8 +49,10 @@ final class CoordinatorCluster implements AutoCloseable {
     private int lastIpOctet = 1;
 
     /** {@code coordinatorVariables} returns further environment variables for a coordinator's node ID. */
-    CoordinatorCluster(Path directory, Function<String, Map<String, String>> coordinatorVariables) {
+    CoordinatorCluster(
+            Path directory, Function<String, Map<String, String>> coordinatorVariables, String... coordinatorOptions) {
         this.directory = directory;
+        this.coordinatorOptions = List.of(coordinatorOptions);
         this.coordinatorVariables = coordinatorVariables;
     }
 
@@ -191,6 +194,7 @@ final class CoordinatorCluster implements AutoCloseable {
         Collections.addAll(command, options);
         Map<String, String> variables = createVariables();
         if (role.equals("coordinator")) {
+            command.addAll(coordinatorOptions);
             variables.putAll(coordinatorVariables.apply(nodeId));
         }
         launchersByNodeId.put(nodeId, () -> new RunningCommand(command, variables));

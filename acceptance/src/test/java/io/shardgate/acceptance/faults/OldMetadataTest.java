@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
@@ -49,11 +50,17 @@ class OldMetadataTest {
             cluster.resumeNode(staleId);
 
             assertGroupWaits(cluster, "start " + primaryId);
+            assertNoOldValue(jedis, token);
             cluster.startNode(primaryId);
             assertGroupWaits(cluster, "start each member");
+            assertNoOldValue(jedis, token);
             cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
                     .assertSuccess();
             cluster.waitUntilHealthy();
+            // These would give a wrong history the sequence of the token.
+            for (int index = 0; index < 3; index++) {
+                jedis.set("other", Integer.toString(index));
+            }
             assertThat(jedis.get("item")).isEqualTo("sword");
             assertThat(runSessionCommand(jedis, token, "GET", "item").getLast()).isEqualTo("sword");
         }
@@ -74,6 +81,19 @@ class OldMetadataTest {
         return reply.stream()
                 .map(element -> new String((byte[]) element, UTF_8))
                 .toList();
+    }
+
+    /** The router still has the stale member in its map, whatever the coordinators' status says. */
+    private static void assertNoOldValue(Jedis jedis, String token) {
+        for (Supplier<String> read : List.<Supplier<String>>of(
+                () -> jedis.get("item"),
+                () -> runSessionCommand(jedis, token, "GET", "item").getLast())) {
+            try {
+                assertThat(read.get()).isEqualTo("sword");
+            } catch (JedisDataException refusal) {
+                assertThat(refusal).hasMessageStartingWith("CLUSTERDOWN");
+            }
+        }
     }
 
     private static void assertGroupWaits(ClusterFixture cluster, String expectedAdvice) {

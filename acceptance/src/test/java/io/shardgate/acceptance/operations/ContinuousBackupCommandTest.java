@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import tools.jackson.databind.JsonNode;
 
-class ContinuousBackupCommandTest {
+public class ContinuousBackupCommandTest {
     @Test
     void backupSurvivesAnAbsentDirectoryAndVerifyNamesDamage(@TempDir Path parent) throws IOException {
         Path directory = parent.resolve("the archive");
@@ -139,7 +139,7 @@ class ContinuousBackupCommandTest {
     }
 
     /** Waits for a restore point from after this call, and returns its time. */
-    static Instant waitForRestorePoint(ClusterFixture cluster) {
+    public static Instant waitForRestorePoint(ClusterFixture cluster) {
         Instant startTime = Instant.now();
         return await().atMost(WAIT_TIMEOUT)
                 .until(

@@ -56,6 +56,17 @@ class TokenEntriesTest {
         assertThat(fixture.takeOnlyRequest().message().isFresh()).isEqualTo(expectedFresh);
     }
 
+    @Test
+    void unfoldedEntryOfAParentAllowsNoTokenReadBesideThatOfAChild() {
+        SessionToken token = EMPTY_TOKEN
+                .raiseEntry(0, 1)
+                .raiseEntry(ShardIds.getChildId(0, 0), foldSequence(4))
+                .raiseEntry(ShardIds.getChildId(0, 1), 2);
+        client.sendCommands("SESSION " + token + " MGET b c");
+
+        assertThat(fixture.takeOnlyRequest().message().isFresh()).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"true, GET a", "false, GET a", "true, DEL a", "false, DEL a"})
     void participantGetsTheEntryOfItsSlot(boolean isCall, String step) {

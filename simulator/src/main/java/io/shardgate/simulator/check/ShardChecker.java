@@ -8,6 +8,7 @@ import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.ShardIds;
@@ -20,10 +21,11 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -42,6 +44,8 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     /** {@code shownSequence} is the highest sequence in any reply of the shard before the request arrived. */
     private record Call(DataRequest request, long shownSequence) {}
+
+    private record Cancellation(CallKey callKey, Host host) {}
 
     private record Epoch(long generation, long term) implements Comparable<Epoch> {
         @Override
@@ -67,8 +71,8 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     private final Set<Download> downloads = new HashSet<>();
     private final Map<CallKey, Call> calls = new HashMap<>();
     private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>();
-    /** How often each cancellation has reached a node. */
-    private final Map<String, Integer> deliveryCountsByCancellation = new HashMap<>();
+    /** For each cancelled ID, the deliveries of its cancellation that may have been executed, in their order. */
+    private final Map<String, List<Cancellation>> cancellationsById = new HashMap<>();
 
     private BiPredicate<Integer, Long> lossTest = (_, _) -> false;
     private boolean hasChildren;
@@ -114,9 +118,10 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
             download.shardIds().forEach(shardId -> downloads.add(new Download(envelope.receiver(), shardId)));
         }
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
-            findCancelledId(request).ifPresent(id -> deliveryCountsByCancellation.merge(id, 1, Integer::sum));
+            CallKey callKey = new CallKey(envelope.connectionId(), request.callId());
+            listCancellations(request).add(new Cancellation(callKey, envelope.receiver()));
             calls.put(
-                    new CallKey(envelope.connectionId(), request.callId()),
+                    callKey,
                     new Call(
                             request,
                             hasChildren
@@ -129,7 +134,12 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     @Override
     public void handleSend(Envelope envelope) {
         if (envelope.message() instanceof DataRefusal refusal && refusal.callId() != PROBE_CALL_ID) {
-            removeCall(envelope, refusal.callId());
+            Call call = removeCall(envelope, refusal.callId());
+            if (refusal.reason() != RefusalReason.OUTCOME_UNKNOWN) {
+                listCancellations(call.request())
+                        .remove(new Cancellation(
+                                new CallKey(envelope.connectionId(), refusal.callId()), envelope.sender()));
+            }
         } else if (envelope.message() instanceof DataReply reply && reply.callId() != PROBE_CALL_ID) {
             Call call = removeCall(envelope, reply.callId());
             StorageHost host = (StorageHost) envelope.sender();
@@ -137,10 +147,12 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
             byte[] requestId = call.request().requestId();
             if (requestId == null) {
                 checkRead(host, call, reply);
-            } else if (!isRequestIdRefusal(reply.reply())
-                    && !isUpgradeRefusal(reply.reply())
-                    && !isLateCancellation(call.request(), reply)) {
-                checkWrite(host, history, new String(requestId, ISO_8859_1), call.request(), reply);
+            } else if (!isRequestIdRefusal(reply.reply()) && !isUpgradeRefusal(reply.reply())) {
+                if (mayBeLateCancellation(envelope, call.request(), reply)) {
+                    checkWriter(host, history, call.request(), reply);
+                } else {
+                    checkWrite(host, history, new String(requestId, ISO_8859_1), call.request(), reply);
+                }
             }
             history.shownSequence = Math.max(history.shownSequence, reply.sequence());
         }
@@ -166,18 +178,30 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         return call;
     }
 
-    /** The cancellation of an ID that has run, or that is cancelled already, logs nothing, and replies the node's current sequence. */
-    private boolean isLateCancellation(DataRequest request, DataReply reply) {
-        return findCancelledId(request)
-                .filter(id -> deliveryCountsByCancellation.getOrDefault(id, 0) > 1
-                        || new String(reply.reply(), ISO_8859_1).equals(":0\r\n"))
-                .isPresent();
+    /**
+     * The cancellation of an ID that has run, or that is cancelled already, logs nothing, and replies the node's current sequence. A delivery
+     * has logged it if it is the first that was not refused, and each later one still waits on the same host.
+     */
+    private boolean mayBeLateCancellation(Envelope envelope, DataRequest request, DataReply reply) {
+        List<Cancellation> cancellations = listCancellations(request);
+        return !cancellations.isEmpty()
+                && (new String(reply.reply(), ISO_8859_1).equals(":0\r\n")
+                        || !cancellations
+                                .getFirst()
+                                .callKey()
+                                .equals(new CallKey(envelope.connectionId(), reply.callId()))
+                        || cancellations.stream()
+                                .skip(1)
+                                .anyMatch(later -> !later.host().equals(envelope.sender())
+                                        || !calls.containsKey(later.callKey())));
     }
 
-    private static Optional<String> findCancelledId(DataRequest request) {
+    /** Returns a new list unless {@code request} is a cancellation. */
+    private List<Cancellation> listCancellations(DataRequest request) {
         return CommandTable.findType(request.arguments()[0]) == CommandType.CANCELREQUEST
-                ? Optional.of(new String(request.arguments()[2], ISO_8859_1))
-                : Optional.empty();
+                ? cancellationsById.computeIfAbsent(
+                        new String(request.arguments()[2], ISO_8859_1), _ -> new ArrayList<>())
+                : new ArrayList<>();
     }
 
     /** It logs nothing either, and leaves the request ID unused. */
@@ -235,19 +259,24 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         if (reply.isDuplicate()) {
             return;
         }
+        checkWriter(host, history, request, reply);
         Epoch epoch = new Epoch(request.generation(), request.term());
-        if (reply.hints().term() > request.term()
-                || !host.equals(history.writersByEpoch.computeIfAbsent(epoch, _ -> host))
-                || host.getGroupId()
-                        != history.groupIdsByGeneration.computeIfAbsent(request.generation(), _ -> host.getGroupId())) {
-            throw createViolation("SingleWriterPerEpoch", host, request, reply);
-        }
         Map.Entry<Long, Epoch> previous = history.epochsBySequence.lowerEntry(reply.sequence());
         Map.Entry<Long, Epoch> next = history.epochsBySequence.higherEntry(reply.sequence());
         if (history.epochsBySequence.put(reply.sequence(), epoch) != null
                 || (previous != null && previous.getValue().compareTo(epoch) > 0)
                 || (next != null && next.getValue().compareTo(epoch) < 0)) {
             throw createViolation("UniqueSequenceInEpochOrder", host, request, reply);
+        }
+    }
+
+    private static void checkWriter(StorageHost host, ShardHistory history, DataRequest request, DataReply reply) {
+        Epoch epoch = new Epoch(request.generation(), request.term());
+        if (reply.hints().term() > request.term()
+                || !host.equals(history.writersByEpoch.computeIfAbsent(epoch, _ -> host))
+                || host.getGroupId()
+                        != history.groupIdsByGeneration.computeIfAbsent(request.generation(), _ -> host.getGroupId())) {
+            throw createViolation("SingleWriterPerEpoch", host, request, reply);
         }
     }
 

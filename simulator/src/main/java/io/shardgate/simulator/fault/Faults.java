@@ -153,8 +153,8 @@ final class Faults {
             case STALL_LANE -> {
                 SimulatedProcess process = faultyHost.getProcess();
                 if (process != null) {
-                    scheduleHeal(process.stallLane(random.chooseElement(
-                            List.copyOf(EnumSet.complementOf(EnumSet.of(WorkerLane.ARCHIVE, WorkerLane.BACKGROUND))))));
+                    scheduleHeal(process.stallLane(
+                            random.chooseElement(List.copyOf(EnumSet.complementOf(EnumSet.of(WorkerLane.ARCHIVE))))));
                 }
             }
             case FAIL_FSYNC, FILL_DISK -> {

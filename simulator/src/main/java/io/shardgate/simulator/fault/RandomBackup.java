@@ -36,6 +36,10 @@ public final class RandomBackup {
     private final RestorePointChecker checker;
     private final AdminCommand.StartBackup command;
     private final List<Fault> unmounts = new ArrayList<>();
+
+    /** Of a command in each step, and of that command being a stop. */
+    private final double commandProbability;
+
     private boolean isStopped;
 
     public RandomBackup(SimulatedCluster cluster, Checkers checkers) {
@@ -43,6 +47,8 @@ public final class RandomBackup {
         this.context = cluster.getContext();
         this.checker = new RestorePointChecker(cluster, checkers.shards());
         SeededRandom random = context.random();
+        // A backup that is stopped for long enough leaves a gap.
+        commandProbability = random.nextBoolean(0.3) ? 0.4 : 0.1;
 
         this.command = new AdminCommand.StartBackup(
                 SimulatedArchive.URL,
@@ -77,8 +83,8 @@ public final class RandomBackup {
                 unmounts.add(unmount);
                 context.scheduler().scheduleAction(random.nextLong(MAX_FAULT_NANOS), unmount::endFault);
             }
-            if (cluster.getArchive().getObjects().size() <= 1 || random.nextBoolean(0.1)) {
-                AdminCommand next = random.nextBoolean(0.1) ? new AdminCommand.StopBackup() : command;
+            if (cluster.getArchive().getObjects().size() <= 1 || random.nextBoolean(commandProbability)) {
+                AdminCommand next = random.nextBoolean(commandProbability) ? new AdminCommand.StopBackup() : command;
                 cluster.getAdmin()
                         .sendCommand(next, SECOND, result -> cluster.getAdmin().recordResult(next, result));
             }

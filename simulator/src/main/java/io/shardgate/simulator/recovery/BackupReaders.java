@@ -15,12 +15,18 @@ import java.util.List;
 
 /** The operator's commands that read the archive while the backup runs: the feed, and restores of single players. */
 public final class BackupReaders {
+    private static final int MAX_REPEATED_RESTORE_COUNT = 6;
+
     private final SimulatedCluster cluster;
     private final Players players;
     private final SeededRandom random;
     private final ClusterArchive archive;
     private final FeedConsumer feed;
     private final List<PlayerRestore> restores = new ArrayList<>();
+
+    /** These are checked again at the end, when the archive has the most history, and perhaps a gap, after their time. */
+    private final List<PlayerRestore> repeatedRestores = new ArrayList<>();
+
     private boolean isStopped;
 
     /** The cluster must exist. */
@@ -49,6 +55,7 @@ public final class BackupReaders {
 
     public void finishReads() {
         isStopped = true;
+        restores.addAll(repeatedRestores);
         readArchive();
     }
 
@@ -56,7 +63,11 @@ public final class BackupReaders {
         try {
             feed.readNewPoints();
             while (restores.size() > (isStopped ? 0 : 2)) {
-                restores.removeFirst().checkRestore(archive);
+                PlayerRestore restore = restores.removeFirst();
+                restore.checkRestore(archive);
+                if (repeatedRestores.size() < MAX_REPEATED_RESTORE_COUNT) {
+                    repeatedRestores.add(restore);
+                }
             }
         } catch (IOException e) {
             throw new InvariantViolation("RestorablePoint", String.valueOf(e.getMessage()), e);

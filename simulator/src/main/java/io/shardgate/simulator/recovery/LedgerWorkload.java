@@ -154,13 +154,15 @@ final class LedgerWorkload {
         }
     }
 
-    int getAcknowledgedWriteCount() {
-        return acknowledgedWrites.size();
+    /** Call it while no request runs. From now on, the tokens of the writes so far are those of another cluster. */
+    void beginRestore() {
+        acknowledgedWrites.forEach(write -> write.isOfOriginalCluster = true);
     }
 
-    /** Requires a restored cluster to refuse the last tokens of the first {@code originalWriteCount} writes, and continues with new sessions. */
-    void replaceTokens(int originalWriteCount) {
-        for (Write write : acknowledgedWrites.subList(0, originalWriteCount).reversed().stream()
+    /** Requires a restored cluster to refuse the last tokens from before {@link #beginRestore}, and continues with new sessions. */
+    void replaceTokens() {
+        for (Write write : acknowledgedWrites.reversed().stream()
+                .filter(write -> write.isOfOriginalCluster)
                 .limit(CHECKED_KEPT_WRITE_COUNT)
                 .toList()) {
             checkInvariant(runUntilAnswered(write.createTokenRead()).isError(), "OriginalTokenIsRefused", write);
@@ -168,7 +170,6 @@ final class LedgerWorkload {
         for (Write write : acknowledgedWrites) {
             write.token = SessionToken.NEW;
         }
-        acknowledgedWrites.subList(0, originalWriteCount).forEach(write -> write.isOfOriginalCluster = true);
     }
 
     /** Returns a test of whether a write that {@code heldSequences} now include has been lost since. */
@@ -205,7 +206,7 @@ final class LedgerWorkload {
                             "LostTokenIsRefused",
                             write);
                 } else {
-                    checkInvariant(!write.wasTokenRefused || write.isOfOriginalCluster, "KeptTokenIsAccepted", write);
+                    checkInvariant(!write.wasTokenRefused, "KeptTokenIsAccepted", write);
                     if (keptCount++ < CHECKED_KEPT_WRITE_COUNT) {
                         checkInvariant(
                                 "1"
@@ -290,7 +291,7 @@ final class LedgerWorkload {
 
     private void sendTokenRead(Write write) {
         sendCommand(write.createTokenRead(), reply -> {
-            write.wasTokenRefused |= reply.hasErrorPrefix("BADTOKEN") && !write.isLost;
+            write.wasTokenRefused |= reply.hasErrorPrefix("BADTOKEN") && !write.isLost && !write.isOfOriginalCluster;
             checkInvariant(reply.isError() || !getResult(reply).isNull(), "TokenRead", write);
         });
     }

@@ -56,7 +56,7 @@ final class RestoreSimulation {
         context.scheduler().runFor(SECOND);
 
         // A move that resumes in the restored cluster can start further writes.
-        int originalWriteCount = workload.getAcknowledgedWriteCount();
+        workload.beginRestore();
         restoreDirectories();
         hosts.forEach(Host::startProcess);
         if (random.nextBoolean()) {
@@ -67,7 +67,7 @@ final class RestoreSimulation {
             // A primary can lose power before it has excluded the blank member.
             faults.recoverBlockedGroups();
         }
-        workload.replaceTokens(originalWriteCount);
+        workload.replaceTokens();
         workload.checkFinalState(featureLoads);
     }
 

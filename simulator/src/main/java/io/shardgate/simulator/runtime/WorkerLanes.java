@@ -43,9 +43,7 @@ final class WorkerLanes {
     }
 
     <T> void submitTask(WorkerLane lane, Callable<T> task, Consumer<T> callback) {
-        // Cores are not simulated, and a fault that stalls the reads of table files affects both lanes.
-        WorkerLane simulatedLane = lane == WorkerLane.BACKGROUND ? WorkerLane.READ : lane;
-        Worker worker = lane.isSerial() ? serialWorkers.get(lane.ordinal()) : new Worker(simulatedLane);
+        Worker worker = lane.isSerial() ? serialWorkers.get(lane.ordinal()) : new Worker(lane);
         worker.addTask(() -> {
             T result = callTask(task);
             worker.scheduleCallback(() -> callback.accept(result));
@@ -103,7 +101,10 @@ final class WorkerLanes {
         }
 
         void runNextTask() {
-            if (stalledLanes.contains(lane)) {
+            // A fault that stalls the reads of table files affects both lanes.
+            if (stalledLanes.contains(lane)
+                    || (lane == WorkerLane.BACKGROUND && stalledLanes.contains(WorkerLane.READ))) {
+                context.coverage().countEvent("stalledTask." + (stalledLanes.contains(lane) ? lane : WorkerLane.READ));
                 stalledWorkers.add(this);
             } else if (!isRunning && !tasks.isEmpty()) {
                 isRunning = true;

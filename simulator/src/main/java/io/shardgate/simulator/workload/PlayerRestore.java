@@ -69,6 +69,7 @@ public final class PlayerRestore {
             checkWrites(player.parseWrites(values.getFields(player.profileKey)));
         }
         RestorePoint lastPoint = archive.readPoint(archive.listPoints().getLast());
+        history.findLaterGap().ifPresent(gap -> context.recordEvent("playerRestore.laterGap", gap));
         if (history.findLaterGap().isEmpty() && !store.hasOutageBegun()) {
             checkLaterWrites(
                     values,
@@ -99,13 +100,16 @@ public final class PlayerRestore {
                         "LaterTradesAreNamed", player + " has traded at sequence=" + write.sequence());
             }
         }
-        if (lastValues != null
-                && !lastValues.getFields(walletKey).keySet().stream()
-                        .allMatch(values.getFields(walletKey)::containsKey)) {
-            throw new InvariantViolation(
-                    "LaterTradesAreNamed",
-                    "the last point has " + lastValues.getFields(walletKey) + ", and the writes after time=" + time
-                            + " lead to " + values.getFields(walletKey));
+        for (String key : List.of(walletKey, player.profileKey)) {
+            if (lastValues != null
+                    && !values.getFields(key)
+                            .keySet()
+                            .containsAll(lastValues.getFields(key).keySet())) {
+                throw new InvariantViolation(
+                        key.equals(walletKey) ? "LaterTradesAreNamed" : "LaterWritesAreNamed",
+                        "the last point has " + lastValues.getFields(key) + ", and the writes after time=" + time
+                                + " lead to " + values.getFields(key));
+            }
         }
     }
 }

@@ -38,10 +38,16 @@ final class TradeSession {
     private String token = SessionToken.NEW;
 
     TradeSession(SeededRandom random) {
+        this(
+                random,
+                random.nextBoolean()
+                        ? Client.TOKENS
+                        : random.chooseElement(List.of(Client.TOKENS_AND_CALLS, Client.RELEASED)));
+    }
+
+    TradeSession(SeededRandom random, Client client) {
         this.random = random;
-        client = random.nextBoolean()
-                ? Client.TOKENS
-                : random.chooseElement(List.of(Client.TOKENS_AND_CALLS, Client.RELEASED));
+        this.client = client;
     }
 
     boolean usesCalls() {

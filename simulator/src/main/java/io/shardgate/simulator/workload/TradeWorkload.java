@@ -109,6 +109,7 @@ public final class TradeWorkload implements FeatureLoad {
         ledger.checkView(wallets, ledger.copyConfirmedTrades());
         halfTrades.checkList(wallets);
         if (players.getLosses().hasLoss()) {
+            retryHalfTrades(wallets);
             List.copyOf(idleSessions).forEach(this::readOwnTrades);
         }
     }
@@ -153,6 +154,24 @@ public final class TradeWorkload implements FeatureLoad {
         cluster.waitUntilResolved(() -> runningCount == 0
                 ? Optional.empty()
                 : Optional.of(runningCount + " trades or their reads have no reply"));
+    }
+
+    /** Each retry gets the stored reply in a new session, which must not then read a wallet without its part. */
+    private void retryHalfTrades(Map<Player, Map<String, String>> wallets) {
+        for (Trade trade : ledger.copyConfirmedTrades().stream()
+                .mapToObj(ledger.trades::get)
+                .toList()) {
+            if (!trade.requestId.isEmpty()
+                    && !ledger.mayHaveLostHome(trade)
+                    && trade.listTraders().stream()
+                            .anyMatch(trader ->
+                                    !requireNonNull(wallets.get(trader)).containsKey(Integer.toString(trade.number)))) {
+                context.coverage().countEvent("client.halfTradeRetry");
+                runningCount++;
+                sendTrade(new TradeSession(random, TradeSession.Client.TOKENS), trade);
+            }
+        }
+        waitForOperations();
     }
 
     private void readOwnTrades(TradeSession session) {

@@ -50,6 +50,12 @@ public final class Workload {
         scheduleArrival(meanIntervalNanos);
     }
 
+    /** Needs {@link Players#countWrites}. */
+    public void startSplitReaders() {
+        cluster.getNetwork()
+                .addObserver(new SplitReaders(cluster, players, () -> isStopped ? List.of() : idleSessions));
+    }
+
     /** Makes the sessions' tokens so long that they evict entries. */
     public void fillTokens() {
         fullTokenProbability = random.nextDouble(0.1, 1);
