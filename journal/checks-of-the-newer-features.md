@@ -24,9 +24,23 @@ All ran on 4 cores of a host with a load of 50 to 120, most beside a build or th
 | `restore` | 43,569 | Passed |
 | `random --backup` | 27,071 | One timeout of a large write that began 0.2 s after the start, before any fault. No other violation. |
 | `handoffs` | 15,445 | One timeout of a trade, also from the first 0.2 s. No other violation. |
-| Rolling upgrade from 0.3.0, with the rollback | 134,450 | Two `session read before a seen trade`, both of a legacy session through a router of 0.3.0: [that release's bug](bugs/call-without-transactions-misses-trade.md). This mode now has no legacy session that trades. |
+| Rolling upgrade from 0.3.0, with the rollback | 134,450 | Two `session read before a seen trade`, both of a legacy session through a router of 0.3.0: [that release's bug](bugs/call-without-transactions-misses-trade.md). Legacy sessions were then kept out of the trades, which also hid every read through this release's routers. |
+| The same, with an exemption only for such a session's read of one wallet through a router of 0.3.0 | 154,721 | Passed. 205 reads had the exemption, and none needed it. |
+| `identity`, 4 minutes beside a build | | **Failed** with two timeouts of reads in the first 8 s, before any fault. No other violation. |
 | `handoffs`, second run | 16,696 | Passed |
 | Soak of 6 minutes at 500 operations/s, first run | | Failed. The router refused its trades, which had no request IDs. `malloc_used_mib` of both sampled storage nodes, and one's descriptors, still grew. |
 | The same, with request IDs | 56,192 trades | No wrong answer, and the memory was flat. **Failed**, because the storage nodes' descriptors grew from 260 to 413 and 451. They are table files, up to 36 in a store of 6 MB. Whether compactions bound them is not traced. |
 
-The modes `identity`, `damage` and `--upgrade-from` have not run with these changes, nor has the soak of 30 minutes.
+The mode `--upgrade-from` has not run with these changes, nor has the soak of 30 minutes.
+
+## Checks that had become weaker
+
+Independent models found these by reading.
+
+| Check | What it excused | Now |
+|---|---|---|
+| `LedgerWorkload` | A refused token of the original cluster, even before the restore | Only a refusal after the restore |
+| The simulator's `ShardChecker` | Every reply to a cancellation that was delivered twice | The writer of each reply is checked, and the sequence unless another delivery may have run first |
+| `ThirdCopyBatchingTest` | One slow reply | Each reply has the original bound. Short worker tasks replace the random ones of up to 6 ms, which had failed it. |
+| `OutvotedPointRestoreTest` | It runs no restore | `ShardResolveTest` runs both commands after a real scrub |
+| The ports of five earlier regression cases | One key instead of 100, 5 s of slack, no read while a group waits, clocks that were right at the cluster's creation | The original steps. Two bounds remain weaker than those of the originals, which predate the rules: an ordered command waits 15 s once, and `OldMetadataTest`'s group needs an operator. |

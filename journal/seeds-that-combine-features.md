@@ -33,8 +33,10 @@ Each seed now [draws them independently](../docs/internals/simulator.md#features
 | `CancellationProvesTerm`, `TokenCallWithoutTransactions` | 19, 29 |
 | `ReadLaterWriteUnderLock` | None of 300 with trades, because a resolution is faster than the client's next write; 1 once the workload delayed it |
 | `ReturnErasedReply`, `GuessUndatedWrite` | 5, 8 |
-| `TokenReadBesideDescendant`, `TokenCallOnSeveralSlots` | None of 800 and 600, although a fault profile isolates a member with a router at splits. Only scripted tests catch them. |
-| `IgnoreLaterGap` | None of 120 with a backup |
+| `TokenCallOnSeveralSlots` | None of 600, although a fault profile isolates a member with a router at splits; 22 once `SplitReaders` read through that router |
+| `IgnoreLaterGap` | None of 120 with a backup; 5 once backups stopped more often, and a player's restore was checked again at the end, with its profile |
+| `KeepVotesOfRetry` | None at first; 25 once new sessions retried each half-done trade |
+| `TokenReadBesideDescendant` | None of 1,000, even with `SplitReaders`. A wrong answer needs an unfolded parent beside a folded child, and a sibling without a write since the split. Its scripted test missed it too, and has a new case. |
 
 ## Open
 
