@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.acceptance.fixture.RunningCommand;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,7 +89,7 @@ final class ExternalZooKeeper implements AutoCloseable {
     }
 
     private String fetchReport(int serverId) {
-        try (Socket socket = new Socket(HOST, getClientPort(serverId))) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), getClientPort(serverId))) {
             socket.setSoTimeout(10_000);
             socket.getOutputStream().write("srvr".getBytes(US_ASCII));
             return new String(socket.getInputStream().readAllBytes(), US_ASCII);
