@@ -3,11 +3,13 @@ package io.shardgate.client;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 
 import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -23,6 +25,7 @@ import java.util.stream.IntStream;
  * that its shard can still refuse it after a forced recovery. It is exact, unless the session knows of a write whose sequence it lacks.
  *
  * <p>A child without an entry has that of its nearest ancestor, valid or not. An entry is evicted only together with its ancestors.
+ * The session's {@linkplain SessionSummaries summary} then stands for it.
  */
 final class SessionEntries {
     /** About as many as a token holds. */
@@ -38,6 +41,9 @@ final class SessionEntries {
 
     /** The splits that an imported token shows. Only a router's announcement applies to other sessions, because a token may be forged. */
     private Set<Integer> importedSplitIds = Set.of();
+
+    /** {@code NO_SEQUENCE} until the first reply with a sequence. */
+    private long summary = NO_SEQUENCE;
 
     private int elementCount;
     private int inFlightCount;
@@ -57,9 +63,40 @@ final class SessionEntries {
         if (--inFlightCount == 0 && excessCount > 0) {
             for (int index = 0; index < excessCount; index += 2) {
                 invalidateAncestors((int) elements[index]);
+                summary = elements[index + 1] == NO_SEQUENCE ? summary : SessionSummaries.markEviction(getSummary());
             }
             elementCount -= excessCount;
             System.arraycopy(elements, excessCount, elements, 0, elementCount);
+        }
+    }
+
+    private long getSummary() {
+        return summary == NO_SEQUENCE ? SessionSummaries.INITIAL : summary;
+    }
+
+    /** Returns what a call sends for the shards without an entry, and for those of an unknown pool, or {@code NO_SEQUENCE}. */
+    long getDefaultEntry(boolean hasUnknownPool) {
+        return SessionSummaries.getDefaultEntry(
+                hasUnknownPool && summary != NO_SEQUENCE ? SessionSummaries.markEviction(summary) : summary);
+    }
+
+    /** Follows the update of the entry for a call that has begun at {@code startSummary}, and has carried {@code sentDefaultEntry}. */
+    void recordReply(int shardId, long startSummary, long sentDefaultEntry) {
+        if (summary == SessionSummaries.UNKNOWN_SHARDS && sentDefaultEntry != summary) {
+            // The new entry would replace a default entry that the shard has not seen.
+            setOpenEndedEntry(shardId, 0);
+        }
+        addSummary(startSummary, shardId);
+    }
+
+    /** Adds the summary of a reply from {@code shardId}. */
+    void addSummary(long replySummary, int shardId) {
+        summary = summary == NO_SEQUENCE ? replySummary : SessionSummaries.mergeSummaries(summary, replySummary);
+        for (int index = 0; replySummary == SessionSummaries.UNKNOWN_SHARDS && index < elementCount; index += 2) {
+            if ((int) elements[index] != shardId) {
+                elements[index] |= OPEN_ENDED_FLAGS;
+                elements[index + 1] = 0;
+            }
         }
     }
 
@@ -79,19 +116,24 @@ final class SessionEntries {
     }
 
     /**
-     * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most {@code sequence}. An entry
-     * rises to that only if the shard has accepted it, as the {@code sentEntry} of this call.
+     * Makes the entries of all slots of a participant of the session's transaction open-ended, from at most {@code newEntry}. An entry
+     * rises to that only if the shard has accepted it, as the {@code sentEntry} of this call. An exact {@code newEntry} is that of a read.
      */
-    void addParticipant(int shardId, long sequence, long sentEntry) {
+    void addParticipant(int shardId, long newEntry, long sentEntry) {
+        List<Integer> descendantIds = IntStream.range(0, elementCount / 2)
+                .mapToObj(entryIndex -> (int) elements[2 * entryIndex])
+                .filter(entryId -> entryId != shardId && ShardIds.containsShard(shardId, entryId))
+                .toList();
+        if (FoldedSequences.isExact(newEntry) && descendantIds.isEmpty()) {
+            raiseEntry(shardId, newEntry, sentEntry, invalidationCount);
+            return;
+        }
+        long sequence = FoldedSequences.unfoldSequence(newEntry);
         if (sentEntry != NO_SEQUENCE && sentEntry == getSequence(shardId)) {
             int index = moveEntryToEnd(shardId);
             elements[index + 1] = sequence;
         }
-        IntStream.range(0, elementCount / 2)
-                .mapToObj(entryIndex -> (int) elements[2 * entryIndex])
-                .filter(entryId -> ShardIds.containsShard(shardId, entryId))
-                .toList()
-                .forEach(entryId -> setOpenEndedEntry(entryId, sequence));
+        descendantIds.forEach(entryId -> setOpenEndedEntry(entryId, sequence));
         setOpenEndedEntry(shardId, sequence);
     }
 
@@ -167,6 +209,7 @@ final class SessionEntries {
 
     /** A forced recovery affects all shards of a group, and a restore all of the cluster. */
     void invalidateAllEntries() {
+        summary = NO_SEQUENCE;
         for (int index = 0; index < elementCount; index += 2) {
             // Each invalidated entry moves to the end.
             invalidateEntry((int) elements[0]);
@@ -186,10 +229,11 @@ final class SessionEntries {
             elements[index + 1] = unfoldedSequence;
         });
         importedSplitIds = Set.copyOf(splitIds);
+        summary = token.isUnused() ? NO_SEQUENCE : token.getSummary();
     }
 
     SessionToken exportToken(long clusterId) {
-        SessionToken token = SessionToken.createEmpty(clusterId);
+        SessionToken token = SessionToken.createEmpty(clusterId).withSummary(getSummary());
         for (int index = 0; index < elementCount; index += 2) {
             token = token.raiseEntry((int) elements[index], encodeSequence(index));
         }

@@ -23,7 +23,7 @@ final class CoordinatorGauges {
                 new Gauge(
                         "unavailable_groups",
                         "Groups that cannot commit a write",
-                        elected -> elected.countGroups(group -> !ReportedHealth.isCommitting(group))),
+                        ElectedCoordinator::countUnavailableGroups),
                 new Gauge(
                         "max_lag_seconds",
                         "The largest lag of a running member",

@@ -160,7 +160,8 @@ final class FakeNode extends RecordingPeer {
                 shardBaseIndex,
                 FormatLevels.MAX_SUPPORTED,
                 0,
-                0));
+                0,
+                List.of()));
     }
 
     @Override

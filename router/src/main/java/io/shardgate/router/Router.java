@@ -13,6 +13,7 @@ import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RelayMessage;
 import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.TimingMessage.Ping;
@@ -26,6 +27,7 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.diagnosis.ClientScanQueue;
@@ -164,6 +166,11 @@ public final class Router implements StateMachine {
         return timeMillis == 0 ? environment.getWallClockMillis() : timeMillis;
     }
 
+    /** Returns the {@linkplain SessionSummaries summary} of a session that begins now. */
+    public long getStartSummary() {
+        return Math.max(SessionSummaries.INITIAL, routes.getMinRecoveryTimeMillis());
+    }
+
     public PoolRefresher getPoolRefresher() {
         return poolRefresher;
     }
@@ -275,6 +282,9 @@ public final class Router implements StateMachine {
         if (message instanceof MapUpdate update) {
             handleMapUpdate(sender, update);
             return;
+        } else if (message instanceof RelayMessage relayMessage) {
+            subscription.getCoordinatorRoute().handleMessage(sender, relayMessage, this::handleMessage);
+            return;
         } else if (message instanceof SlowMemberNotice notice) {
             reachability.handleSlowMember(notice);
             return;
@@ -308,6 +318,9 @@ public final class Router implements StateMachine {
             }
             case DataRefusal refusal -> {
                 node.recordUtilization(refusal.hints());
+                if (refusal.shardRoute() != null) {
+                    routes.inferSplits(refusal.shardRoute());
+                }
                 learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
                 responses.handleRefusal(node, refusal, nowNanos);
                 followHints(node, refusal.hints(), nowNanos);

@@ -11,6 +11,7 @@ import io.shardgate.core.disk.Disk;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RelayMessage;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
@@ -56,7 +57,10 @@ public final class StorageNode implements StateMachine {
 
     @Override
     public void handleMessage(Peer sender, Message message) {
-        if (message instanceof HeartbeatAck ack) {
+        if (message instanceof RelayMessage relayMessage) {
+            requireNonNull(running).getCoordinatorRoute().handleMessage(sender, relayMessage, this::handleMessage);
+            return;
+        } else if (message instanceof HeartbeatAck ack) {
             context.coordinatorClock().recordReading(ack.clock(), context.getNanoTime());
         }
         requireNonNull(running).handleMessage(sender, message);

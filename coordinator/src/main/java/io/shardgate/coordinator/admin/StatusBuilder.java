@@ -11,10 +11,12 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.MapPublisher;
+import io.shardgate.coordinator.state.MemberLinks;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.coordinator.state.ShardAvailability;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.ClusterStatus.NodeStatus;
@@ -23,19 +25,20 @@ import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.DataMessage.TransactionReport;
-import io.shardgate.core.message.MapMessage.CertificateReport;
+import io.shardgate.core.runtime.RelayedPeer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 
 /** Builds {@link ClusterStatus} snapshots. */
 public final class StatusBuilder {
+    static final String RELAY_PROBLEM = " reaches the elected coordinator only through another coordinator";
+
     private static final int MAX_ENDED_MOVE_COUNT = 200;
 
     private final CoordinatorContext context;
@@ -56,6 +59,7 @@ public final class StatusBuilder {
     public StatusBuilder(
             CoordinatorContext context,
             RouterRegistry routers,
+            CertificateRegistry certificates,
             CoordinatorRegistry coordinators,
             ClusterState state,
             MoveTracker tracker,
@@ -68,7 +72,7 @@ public final class StatusBuilder {
             ArchiveRestore restore) {
         this.restore = restore;
         this.transactions = new TransactionRegistry(context);
-        this.certificates = new CertificateRegistry(context::getMillis);
+        this.certificates = certificates;
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -88,17 +92,12 @@ public final class StatusBuilder {
         }
     }
 
-    public void handleCertificateReport(CertificateReport report) {
-        certificates.recordReport(report);
-    }
-
     public ClusterStatus buildStatus() {
         PoolTable table = state.createPoolTable();
-        Set<Group> committingGroups = state.getGroups().values().stream()
-                .filter(ReportedHealth::isCommitting)
-                .collect(Collectors.toSet());
+        Function<Shard, ShardAvailability> classifier =
+                ShardAvailability.createClassifier(state, tracker.conflicts::isContested);
         List<ShardStatus> shards = state.getShards().stream()
-                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id), committingGroups))
+                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id), classifier.apply(shard)))
                 .toList();
         return new ClusterStatus(
                 state.getClusterId(),
@@ -134,6 +133,8 @@ public final class StatusBuilder {
             if (state.isInitialized() && !ReportedHealth.isHealthy(group)) {
                 problems.add("group " + group.id + ": " + ReportedHealth.describeProblem(group));
             }
+            MemberLinks.listProblems(group.listNodes(Node::isActive))
+                    .forEach(problem -> problems.add("group " + group.id + ": " + problem));
         }
         problems.addAll(tracker.conflicts.listProblems());
         UnownedShards.findProblem(state).ifPresent(problems::add);
@@ -142,6 +143,9 @@ public final class StatusBuilder {
         problems.addAll(pools.listProblems());
         problems.addAll(backups.listProblems());
         problems.addAll(placement.listProblems());
+        state.getNodes().values().stream()
+                .filter(node -> node.isRunning() && node.getPeer() instanceof RelayedPeer)
+                .forEach(node -> problems.add(node.getId() + RELAY_PROBLEM));
         problems.addAll(coordinators.listProblems());
         problems.addAll(routers.listProblems());
         return problems;
@@ -233,24 +237,20 @@ public final class StatusBuilder {
         return route.asyncFollower().nodeId().equals(nodeId) ? Role.ASYNC_FOLLOWER : Role.NONE;
     }
 
-    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool, Set<Group> committingGroups) {
-        Group owner = state.getGroups().get(shard.getRoute().groupId());
+    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool, ShardAvailability availability) {
         return new ShardStatus(
                 shard.id,
                 shard.getRoute().groupId(),
                 shard.getRoute().generation(),
                 pool.getSlots(shard.id).firstSlot(),
                 pool.getSlots(shard.id).lastSlot(),
-                shard.isActivated()
-                        && owner != null
-                        && !tracker.conflicts.isContested(shard.id)
-                        && committingGroups.contains(owner)
-                        && !DisputeCommands.isDisputed(owner, shard.id),
+                availability == ShardAvailability.WRITABLE,
                 shard.getSequence(),
                 shard.getSizeBytes(),
                 shard.load.getReadsPerSecond(),
                 shard.load.getWritesPerSecond(),
-                pool.name());
+                pool.name(),
+                availability == ShardAvailability.OUT_OF_SPACE || availability == ShardAvailability.DAMAGED);
     }
 
     private List<MoveStatus> describeMoves() {

@@ -293,6 +293,7 @@ public final class RequestDispatcher {
         Group group = routes.findGroup(shard.groupId);
         if (group == null) {
             request.delayReason = "the shard's group has no known primary";
+            prober.probeGroup(request, nowNanos);
             deferredRequests.holdRequest(request, nowNanos);
             return;
         }
@@ -476,7 +477,8 @@ public final class RequestDispatcher {
                 computeWatchAgeMillis(shardRequest, nowNanos),
                 computeWaitedMillis(request, nowNanos),
                 request.isWrite ? requestIds.getClockStepMillis() : 0,
-                request.isWrite && requestIds.isClockConfirmed()));
+                request.isWrite && requestIds.isClockConfirmed(),
+                shardRequest.readId()));
     }
 
     private static long computeWaitedMillis(RoutedRequest request, long nowNanos) {

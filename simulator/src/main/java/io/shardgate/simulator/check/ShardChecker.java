@@ -42,7 +42,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     private record CallKey(long connectionId, long callId) {}
 
-    /** {@code shownSequence} is the highest sequence in any reply of the shard before the request arrived. */
+    /** {@code shownSequence} is the highest sequence in any reply of the shard before the request, or the first with its read ID, arrived. */
     private record Call(DataRequest request, long shownSequence) {}
 
     private record Cancellation(CallKey callKey, Host host) {}
@@ -70,6 +70,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
 
     private final Set<Download> downloads = new HashSet<>();
     private final Map<CallKey, Call> calls = new HashMap<>();
+    private final Map<Long, Long> shownSequencesByReadId = new HashMap<>();
     private final Map<Integer, ShardHistory> historiesByShardId = new HashMap<>();
     /** For each cancelled ID, the deliveries of its cancellation that may have been executed, in their order. */
     private final Map<String, List<Cancellation>> cancellationsById = new HashMap<>();
@@ -120,14 +121,16 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
             CallKey callKey = new CallKey(envelope.connectionId(), request.callId());
             listCancellations(request).add(new Cancellation(callKey, envelope.receiver()));
+            long shownSequence = hasChildren
+                    ? getMaxShownSequence(shardId -> ShardIds.haveCommonSlots(shardId, request.shardId()))
+                    : getHistory(request.shardId()).shownSequence;
             calls.put(
                     callKey,
                     new Call(
                             request,
-                            hasChildren
-                                    ? getMaxShownSequence(
-                                            shardId -> ShardIds.haveCommonSlots(shardId, request.shardId()))
-                                    : getHistory(request.shardId()).shownSequence));
+                            request.readId() == 0
+                                    ? shownSequence
+                                    : shownSequencesByReadId.computeIfAbsent(request.readId(), _ -> shownSequence)));
         }
     }
 
