@@ -9,15 +9,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
 | Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
 
-These checks are weaker than they were, by the reading of independent models:
-
-| Check | What it excuses |
-|---|---|
-| `LedgerWorkload` | A refused token of the original cluster, even if the refusal preceded the restore |
-| The simulator's `ShardChecker` | The sequence of every reply to a cancellation that was delivered twice, even of the one that logged it |
-| `ThirdCopyBatchingTest` | One slow reply; it bounds each send and the mean |
-| `OutvotedPointRestoreTest` | It runs no restore. The command's refusal is tested only with a copy's points. |
-
 These arguments that no fix exists await an independent attempt to refute them: [a copy that writes first](bugs/cluster-copy-writes-into-archive.md), a migration's unfenced replica,
 [a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),
 [a readmission beside a lost disk](bugs/readmission-beside-a-lost-disk.md), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).
