@@ -123,7 +123,7 @@ class ExpiryTest {
         createKeys(1_000, 60_000);
         long freeBytes = FullVolumes.fillUntilDeletionsAreRefused(scenario, key);
         // The members do not regain the space that they had, so the allowance is not renewed.
-        FullVolumes.keepFreeBytes(scenario, freeBytes - 15_000, 14_000);
+        FullVolumes.keepFreeBytes(scenario, freeBytes - 15_000, 70_000);
         assertThat(scenario.runCommand("DEL", key + 0).getText()).startsWith("NOSPACE");
 
         List<String> unsweptKeys = listStoredKeys();
