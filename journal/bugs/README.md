@@ -91,6 +91,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Commands that waited for a down group kept the replies of healthy ones](retained-parts-fill-the-pool.md)
 - [Thousands of pipelines ran one at a time](many-pipelines-run-serially.md)
 - [Concurrent `CLIENT LIST` commands stalled a router](client-list-stalls-router.md)
+- [A full pool and its overdraft exceeded a router's heap](pool-and-overdraft-exceed-heap.md)
 - [A saturated router sent only calls that had no time left](saturated-router-sends-late-calls.md)
 - [No eviction freed a paused client's input, or the replies behind its oldest command](paused-clients-keep-input.md)
 - [An unlock ran behind a transaction whose save was evicted](unlock-behind-evicted-transaction.md)

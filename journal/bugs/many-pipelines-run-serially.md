@@ -30,4 +30,7 @@ The steps failed because their input filled the pool, and the overdraft went to 
 
 **Cost.** The pool can be exceeded by 3/16 more, which is under 5% of `--memory`. While it is over half full, requests with many small arguments are read 2 KiB at a time.
 
+**Still open.** An independent model tester of the core sent 2,000 pipelines of 1.5 MB each. Another client's commands of 300 KB then got no reply in 30 s, also after these fixes: waiters get the overdraft in the order
+of their arrival, and a search beyond 1 MiB still needs it. Opening the reserve to the first command of each connection was rejected by reasoning, because a burst of saves for a down group would take it before that group is known to be full.
+
 **Tests.** `ManyPipelinesTest`, `CreditPoolTest.useBeyondTheCreditPermitsNoFurtherUse` and `tlsRecordsLeaveTheCreditForRunningTheirCommands`.

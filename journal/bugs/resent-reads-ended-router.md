@@ -15,5 +15,7 @@ The copies are counted before the worker makes them. The limit of one event loop
 
 **Cost.** Fewer transactions with very many arguments fit in the pool at once. A large request waits while another one for its node is being encoded. Not measured.
 
+The exit returned, for [another cause](pool-and-overdraft-exceed-heap.md).
+
 **Tests.** `MemoryLimitTest.countsAnAnsweredRequestUntilItsOtherSendsAreEncoded` and `countsEachArgumentArrayOfAPendingRequest`; `ConnectionTest.isUnwritableWhileARequestWaitsToBeEncoded` and
 `retainsNoUnsentMessageWhileOtherEventLoopsRetainTheLimitOfTheProcess`.

@@ -29,7 +29,10 @@ public final class RespRequestParser {
     private static final int MAX_HEADER_DIGITS = 18;
     private static final short CRLF = 0x0D0A;
     private static final int INITIAL_ARGUMENT_CAPACITY = 32;
-    private static final int ARGUMENT_OVERHEAD_BYTES = 24;
+
+    /** Includes the two further references that parsing the command adds, because no credit can be refused for them then. */
+    private static final int ARGUMENT_OVERHEAD_BYTES = 40;
+
     private static final byte[] NO_BYTES = {};
     private static final byte[][] NO_ARGUMENTS = {};
 
@@ -72,7 +75,7 @@ public final class RespRequestParser {
         isRestricted = restricted;
     }
 
-    /** Returns the approximate heap size of the incomplete request. */
+    /** Returns the approximate heap size of the incomplete request, once it has become a command. */
     public long getBufferedBytes() {
         return isDiscarding ? 0 : requestBytes + content.length + (long) arguments.length * ARGUMENT_OVERHEAD_BYTES;
     }

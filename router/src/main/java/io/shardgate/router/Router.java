@@ -349,6 +349,11 @@ public final class Router implements StateMachine {
         return responses.reserveFragment(callId, offset, fragmentBytes);
     }
 
+    /** Reports that the complete reply to {@code callId} begins or ceases to wait for a worker thread. */
+    public void setReplyDecoding(long callId, boolean isDecoding) {
+        responses.setDecoding(callId, isDecoding);
+    }
+
     /** Reports that a node's reply was discarded, because the process had no memory for it. */
     public void handleDiscardedReply(long callId, int replyBytes) {
         responses.handleDiscardedReply(callId, replyBytes, environment.getNanoTime());

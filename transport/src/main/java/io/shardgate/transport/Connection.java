@@ -17,6 +17,7 @@ import io.netty.util.concurrent.Future;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.MessageCodec;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
 import java.io.IOException;
@@ -366,6 +367,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         int payloadBytes = payload.readableBytes();
         decodingBytes += payloadBytes;
         decodingCount++;
+        long callId = MessageCodec.readReplyCallId(payload.slice());
+        environment.getReplyMemory().setDecoding(callId, true);
         updateReadPause();
         Callable<Runnable> decoding = () -> {
             try {
@@ -378,6 +381,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         environment.runBlocking(WorkerLane.CODEC, decoding, delivery -> {
             decodingBytes -= payloadBytes;
             decodingCount--;
+            environment.getReplyMemory().setDecoding(callId, false);
             if (!isClosed) {
                 updateReadPause();
                 delivery.run();

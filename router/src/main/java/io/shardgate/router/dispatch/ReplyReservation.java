@@ -31,6 +31,9 @@ final class ReplyReservation {
     /** The part that has arrived of the reply that has come furthest. */
     private int arrivedBytes;
 
+    /** Whether a complete reply waits for a worker thread. The credit then covers no other. */
+    boolean isDecoding;
+
     private boolean isTooLarge;
     private boolean isStalled;
 
@@ -83,7 +86,7 @@ final class ReplyReservation {
 
     /** Returns whether the router may keep the next fragment of a reply. Of the replies to several sends, it keeps the furthest. */
     boolean reserveFragment(int offset, int fragmentBytes) {
-        if (offset < arrivedBytes || !reserveReply(offset + fragmentBytes - MAX_ENVELOPE_BYTES)) {
+        if (isDecoding || offset < arrivedBytes || !reserveReply(offset + fragmentBytes - MAX_ENVELOPE_BYTES)) {
             return false;
         }
         arrivedBytes = offset + fragmentBytes;
@@ -122,6 +125,8 @@ final class ReplyReservation {
             }
         }
         isStalled = false;
+        // A readmitted request gets no report about its earlier sends.
+        isDecoding = false;
         reservedBytes = 0;
         groupBytes = 0;
     }

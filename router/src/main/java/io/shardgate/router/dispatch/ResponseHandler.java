@@ -129,6 +129,13 @@ public final class ResponseHandler {
         return request != null && request.reservation.reserveFragment(offset, fragmentBytes);
     }
 
+    public void setDecoding(long callId, boolean isDecoding) {
+        RoutedRequest request = requests.findRequest(callId);
+        if (request != null) {
+            request.reservation.isDecoding = isDecoding;
+        }
+    }
+
     /** Requests the reply again, once it has credit. A write then gets its stored reply. */
     public void handleDiscardedReply(long callId, int messageBytes, long nowNanos) {
         RoutedRequest request = requests.findRequest(callId);

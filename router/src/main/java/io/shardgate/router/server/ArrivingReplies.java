@@ -10,6 +10,11 @@ record ArrivingReplies(RouterLoop loop) implements ReplyMemory {
     }
 
     @Override
+    public void setDecoding(long callId, boolean isDecoding) {
+        loop.router().setReplyDecoding(callId, isDecoding);
+    }
+
+    @Override
     public void handleDiscardedReply(long callId, int replyBytes) {
         loop.environment().deferTask(() -> loop.router().handleDiscardedReply(callId, replyBytes));
     }

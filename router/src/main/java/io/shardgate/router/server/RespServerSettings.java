@@ -19,6 +19,15 @@ public record RespServerSettings(
         int tlsBufferBytes) {
     private static final int MAX_CONNECTION_COUNT = 10_000;
 
+    /**
+     * The heap beside the pool: the overdraft for the largest request and two copies of the largest reply, which is 184 MiB, the
+     * encoded messages, the router's own state, and free pages for the collector.
+     */
+    private static final long UNPOOLED_HEAP_BYTES = 288 << 20;
+
+    /** The smallest heap has a serial collector, which needs fewer free pages. */
+    private static final long MIN_POOLED_HEAP_BYTES = 64 << 20;
+
     /** One record of the largest size, and the state of its session. */
     private static final int TLS_BUFFER_BYTES = 30 << 10;
 
@@ -42,10 +51,11 @@ public record RespServerSettings(
     public static RespServerSettings createForMemory(long heapBytes, long processBytes, boolean usesTls) {
         int tlsBufferBytes = usesTls ? TLS_BUFFER_BYTES : 0;
         long connectionCount = heapBytes / (CreditAccount.ALLOWANCE_BYTES + tlsBufferBytes);
+        long pooledHeapBytes = Math.max(MIN_POOLED_HEAP_BYTES, heapBytes - UNPOOLED_HEAP_BYTES);
         return new RespServerSettings(
                 (int) Math.min(MAX_CONNECTION_COUNT, connectionCount),
                 heapBytes / 2,
-                Math.min(heapBytes / 2, processBytes / 4),
+                Math.min(Math.min(heapBytes / 2, processBytes / 4), pooledHeapBytes),
                 Duration.ofSeconds(10),
                 tlsBufferBytes);
     }
