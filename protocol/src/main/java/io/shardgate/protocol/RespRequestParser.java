@@ -29,9 +29,10 @@ public final class RespRequestParser {
     private static final int MAX_HEADER_DIGITS = 18;
     private static final short CRLF = 0x0D0A;
     private static final int INITIAL_ARGUMENT_CAPACITY = 32;
+    private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
-    /** Includes the two further references that parsing the command adds, because no credit can be refused for them then. */
-    private static final int ARGUMENT_OVERHEAD_BYTES = 40;
+    /** The two further references that parsing a command adds. They count in advance, because no credit can be refused for them then. */
+    private static final int ARGUMENT_COPY_BYTES = 16;
 
     private static final byte[] NO_BYTES = {};
     private static final byte[][] NO_ARGUMENTS = {};
@@ -77,7 +78,10 @@ public final class RespRequestParser {
 
     /** Returns the approximate heap size of the incomplete request, once it has become a command. */
     public long getBufferedBytes() {
-        return isDiscarding ? 0 : requestBytes + content.length + (long) arguments.length * ARGUMENT_OVERHEAD_BYTES;
+        long copyBytes = arguments.length > INITIAL_ARGUMENT_CAPACITY ? ARGUMENT_COPY_BYTES : 0;
+        return isDiscarding
+                ? 0
+                : requestBytes + content.length + arguments.length * (ARGUMENT_OVERHEAD_BYTES + copyBytes);
     }
 
     /** Returns about how much {@link #getBufferedBytes} grows if the parser consumes {@code inputBytes} more. */
