@@ -68,7 +68,7 @@ class ManyPipelinesTest {
         pipelines.forEach(pipeline -> pipeline.account.reserveBytes(128 << 10, Priority.REQUIRED));
         ManualOwner other = new ManualOwner(pool);
         other.account.reserveBytes(128 << 10, Priority.REQUIRED);
-        running.addBytes(-(1 << 20));
+        running.addBytes(-(2 << 20));
         running.settleCredit();
 
         int finishedCount = 0;
