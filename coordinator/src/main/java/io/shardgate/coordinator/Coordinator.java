@@ -1,14 +1,19 @@
 package io.shardgate.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.coordinator.admin.CertificateRegistry;
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.health.UnansweredNodeRelay;
 import io.shardgate.coordinator.metadata.MetadataImport;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
+import io.shardgate.coordinator.relay.MessageRelay;
+import io.shardgate.coordinator.relay.RelayedConnections;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.runtime.CoordinatorMetrics;
 import io.shardgate.coordinator.runtime.CoordinatorSettings;
@@ -23,8 +28,15 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
+import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RelayMessage;
+import io.shardgate.core.message.RelayMessage.CoordinatorPing;
+import io.shardgate.core.message.RelayMessage.RelayReply;
+import io.shardgate.core.message.RelayMessage.RelayRequest;
+import io.shardgate.core.message.RelayMessage.RouteProbe;
+import io.shardgate.core.message.RelayMessage.RouteProbeReply;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
@@ -46,7 +58,11 @@ public final class Coordinator implements StateMachine {
     private final CoordinatorMetrics metrics;
     private final ObjectStore.Factory objectStores;
     private final RouterRegistry routers;
+    private final CertificateRegistry certificates;
     private final UnansweredNodeRelay relay;
+    private final CoordinatorMesh mesh;
+    private final MessageRelay messageRelay;
+    private final RelayedConnections relayedConnections = new RelayedConnections(this);
     private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
     private long metadataEpoch;
@@ -60,8 +76,11 @@ public final class Coordinator implements StateMachine {
         this.environment = environment;
         this.store = store;
         this.settings = settings;
-        this.relay = new UnansweredNodeRelay(environment, this::listPeerAddresses);
+        this.mesh = new CoordinatorMesh(environment, store, () -> elected != null);
+        this.messageRelay = new MessageRelay(mesh::listPeers);
+        this.relay = new UnansweredNodeRelay(environment, mesh::listPeers);
         this.routers = new RouterRegistry(environment::getNanoTime);
+        this.certificates = new CertificateRegistry(() -> NANOSECONDS.toMillis(environment.getNanoTime()));
         this.metrics = new CoordinatorMetrics(environment.getMetrics());
     }
 
@@ -69,12 +88,20 @@ public final class Coordinator implements StateMachine {
     public void handleStart() {
         CoordinatorGauges.registerGauges(environment.getMetrics(), () -> elected);
         store.joinElection(new ElectionListener());
+        mesh.runTicks();
     }
 
     @Override
     public void handleMessage(Peer sender, Message message) {
-        if (message instanceof RouterHeartbeat heartbeat) {
+        if (elected == null) {
+            forwardReport(message);
+        }
+        if (message instanceof RelayMessage relayMessage) {
+            handleRelayMessage(sender, relayMessage);
+        } else if (message instanceof RouterHeartbeat heartbeat) {
             routers.handleHeartbeat(sender, heartbeat);
+        } else if (message instanceof CertificateReport report) {
+            certificates.recordReport(report);
         } else if (message instanceof AdminRequest request
                 && request.command() instanceof RestoreCluster command
                 && elected != null
@@ -103,6 +130,8 @@ public final class Coordinator implements StateMachine {
     @Override
     public void handleDisconnect(Peer peer) {
         routers.handleDisconnect(peer);
+        messageRelay.handleDisconnect(peer);
+        relayedConnections.handleDisconnect(peer);
         if (elected != null) {
             elected.handleDisconnect(peer);
         }
@@ -116,6 +145,30 @@ public final class Coordinator implements StateMachine {
     /** Returns whether an appointment would take the log of {@code reply} as complete, beside its sender's {@code heartbeat}. Call it on the state machine's thread. */
     public boolean hasCompleteLog(FenceReply reply, Heartbeat heartbeat) {
         return elected != null && elected.hasCompleteLog(reply, heartbeat);
+    }
+
+    private void handleRelayMessage(Peer sender, RelayMessage message) {
+        switch (message) {
+            case CoordinatorPing ping -> mesh.recordPing(ping);
+            case RouteProbe probe when elected == null -> messageRelay.forwardProbe(sender, probe);
+            case RouteProbe probe -> sender.sendMessage(new RouteProbeReply(probe.probeId()));
+            case RelayRequest request
+            when request.connectionId() == RelayMessage.OWN_CONNECTION_ID ->
+                messageRelay.forwardRequest(sender, request.payload());
+            case RelayRequest request -> relayedConnections.handleRequest(sender, request, elected != null);
+            case RelayReply reply -> messageRelay.forwardReply(sender, reply);
+            case RouteProbeReply _ -> {}
+        }
+    }
+
+    /** A process sends these reports to every coordinator, without a relay. */
+    private void forwardReport(Message message) {
+        switch (message) {
+            case RouterHeartbeat report -> messageRelay.forwardReport(report.routerId(), report);
+            case CertificateReport report -> messageRelay.forwardReport(report.nodeId(), report);
+            case StallReport report when report.isStalled() -> messageRelay.forwardReport(report.nodeId(), report);
+            default -> {}
+        }
     }
 
     /**
@@ -171,12 +224,6 @@ public final class Coordinator implements StateMachine {
         return candidates.stream().anyMatch(candidate -> candidate.nodeId().equals(nodeId));
     }
 
-    private List<String> listPeerAddresses() {
-        return store.listCoordinatorAddresses().stream()
-                .filter(address -> !address.equals(store.getOwnAddress()))
-                .toList();
-    }
-
     private final class ElectionListener implements MetadataStore.Listener {
         @Override
         public void handleElected(Map<String, byte[]> contents, long newMetadataEpoch) {
@@ -194,8 +241,8 @@ public final class Coordinator implements StateMachine {
                 return;
             }
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
-            elected =
-                    new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers, entries -> {
+            elected = new ElectedCoordinator(
+                    context, stored, formatLevel, () -> candidates, store, routers, certificates, mesh, entries -> {
                         ElectedCoordinator discarded = requireNonNull(elected);
                         handleDeposed();
                         context.writer.replaceCluster(entries, () -> {

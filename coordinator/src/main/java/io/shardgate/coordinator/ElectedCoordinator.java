@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
+import io.shardgate.coordinator.admin.CertificateRegistry;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
 import io.shardgate.coordinator.admin.CoordinatorStopCheck;
 import io.shardgate.coordinator.admin.DisputeCommands;
@@ -34,12 +35,15 @@ import io.shardgate.coordinator.placement.PlacementManager;
 import io.shardgate.coordinator.pool.PoolCommands;
 import io.shardgate.coordinator.pool.PoolReplicator;
 import io.shardgate.coordinator.recovery.GroupRecoveries;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.MapPublisher;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.NodeRegistry;
+import io.shardgate.coordinator.state.ReportedHealth;
+import io.shardgate.coordinator.state.ShardAvailability;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.BackupMessage;
@@ -53,7 +57,6 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
-import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
@@ -105,6 +108,8 @@ final class ElectedCoordinator {
             Supplier<List<ElectionCandidate>> candidates,
             MetadataStore store,
             RouterRegistry routers,
+            CertificateRegistry certificates,
+            CoordinatorMesh mesh,
             Consumer<List<StoredMetadata.Entry>> clusterReplacer) {
         this.context = context;
         publisher = new MapPublisher(context);
@@ -130,6 +135,7 @@ final class ElectedCoordinator {
         statusBuilder = new StatusBuilder(
                 context,
                 routers,
+                certificates,
                 coordinators,
                 state,
                 tracker,
@@ -154,12 +160,12 @@ final class ElectedCoordinator {
                 new MaintenanceCommands(
                         state,
                         supervisors,
-                        new CoordinatorStopCheck(context, store, coordinators),
-                        new StopCheck(context)),
+                        new CoordinatorStopCheck(context, store, coordinators, certificates, mesh),
+                        new StopCheck(context, certificates, reachability)),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new DisputeCommands(state),
                 new MoveCommands(state, tracker, scheduler),
-                new BalancerCommands(state, tracker, balancer),
+                new BalancerCommands(state, tracker, balancer, supervisors),
                 statusBuilder,
                 formatLevels,
                 linkFaults,
@@ -217,7 +223,6 @@ final class ElectedCoordinator {
                     publisher.sendToRandomSubscriber(report);
                 }
             }
-            case CertificateReport report -> statusBuilder.handleCertificateReport(report);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))
@@ -281,6 +286,16 @@ final class ElectedCoordinator {
 
     long countGroups(Predicate<Group> filter) {
         return state.getGroups().values().stream().filter(filter).count();
+    }
+
+    /** Counts the groups that cannot commit, or own an activated shard that takes no writes. */
+    long countUnavailableGroups() {
+        var classifier = ShardAvailability.createClassifier(state, tracker.conflicts::isContested);
+        return countGroups(group -> !ReportedHealth.isCommitting(group)
+                || group.getShardIds().stream()
+                        .map(state::getShard)
+                        .anyMatch(
+                                shard -> shard.isActivated() && classifier.apply(shard) != ShardAvailability.WRITABLE));
     }
 
     long getMaxLagMillis() {

@@ -40,6 +40,7 @@ import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
@@ -152,7 +153,12 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     Heartbeat createHeartbeat(boolean includesShardReports) {
         return reporter.createHeartbeat(
-                includesShardReports, moves, isShuttingDown, repairs.describeHealth(), isLagging);
+                includesShardReports,
+                moves,
+                isShuttingDown,
+                repairs.describeHealth(),
+                isLagging,
+                repairs.getPeerReports().listSilenceMillis());
     }
 
     boolean isReady() {
@@ -181,6 +187,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     LogCompactor getCompactor() {
         return data.compactor();
+    }
+
+    CoordinatorRoute getCoordinatorRoute() {
+        return coordinator.getRoute();
     }
 
     void handleMessage(Peer sender, Message message) {
@@ -280,6 +290,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case ControlMessage.DecisionNotice notice -> scrubber.logDecision(notice, roles.findServingPrimary());
             case ControlMessage.SplitRequest request ->
                 new SplitResponder(context, data, roles).handleRequest(sender, request);
+            case ControlMessage.ProbeOutdatedClients _ -> context.environment().probeOutdatedClients();
             case PoolNotice notice -> pools.handleNotice(notice);
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             default -> {}

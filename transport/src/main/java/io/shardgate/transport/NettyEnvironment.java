@@ -8,6 +8,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.TimingMessage.ConnectionProbe;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
@@ -166,6 +167,17 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
             }
         }
         return commonLevel;
+    }
+
+    @Override
+    public void probeOutdatedClients() {
+        for (Channel channel : List.copyOf(acceptedChannels)) {
+            Integer remoteLevel = channel.attr(Handshake.REMOTE_FORMAT_LEVEL).get();
+            Connection connection = channel.pipeline().get(Connection.class);
+            if (remoteLevel != null && remoteLevel < getMaxFormatLevel() && connection != null) {
+                connection.sendMessage(new ConnectionProbe());
+            }
+        }
     }
 
     /** Sets the list in a coordinator's greeting. A change closes the accepted connections, so that each client receives it. */

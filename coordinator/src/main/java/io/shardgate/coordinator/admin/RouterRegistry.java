@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shardgate.core.admin.ProcessStatus;
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.RelayedPeer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +67,9 @@ public final class RouterRegistry {
         if (!isRunning(contact)) {
             return Optional.of("router " + routerId + " is down; its last heartbeat was "
                     + NANOSECONDS.toSeconds(getSilenceNanos(contact)) + " s ago");
+        }
+        if (contact.problem().isEmpty() && contact.connection() instanceof RelayedPeer) {
+            return Optional.of("router " + routerId + StatusBuilder.RELAY_PROBLEM);
         }
         return contact.problem().isEmpty()
                 ? Optional.empty()

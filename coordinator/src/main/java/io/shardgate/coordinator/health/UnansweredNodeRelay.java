@@ -7,6 +7,7 @@ import io.shardgate.core.message.ControlMessage.RelayContacts;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,16 +28,16 @@ public final class UnansweredNodeRelay {
     private static final long LOST_PRIMARY_SILENCE_MILLIS = 3_000;
 
     private final Environment environment;
-    private final Supplier<List<String>> peerAddresses;
+    private final Supplier<List<Peer>> otherCoordinators;
     private final CoalescedTask relayTask;
     private final Set<String> nodeIds = new TreeSet<>();
     private final Set<String> joiningNodeIds = new TreeSet<>();
     private final Map<String, Long> contactNanosByNodeId = new TreeMap<>();
     private long lastHeartbeatNanos;
 
-    public UnansweredNodeRelay(Environment environment, Supplier<List<String>> peerAddresses) {
+    public UnansweredNodeRelay(Environment environment, Supplier<List<Peer>> otherCoordinators) {
         this.environment = environment;
-        this.peerAddresses = peerAddresses;
+        this.otherCoordinators = otherCoordinators;
         this.lastHeartbeatNanos = environment.getNanoTime();
         this.relayTask = new CoalescedTask(environment, this::sendReports);
     }
@@ -65,12 +66,9 @@ public final class UnansweredNodeRelay {
         contactNanosByNodeId.values().removeIf(nanos -> environment.getNanoTime() - nanos > CONTACT_VALIDITY_NANOS);
         RelayContacts contacts =
                 new RelayContacts(List.copyOf(contactNanosByNodeId.keySet()), List.copyOf(joiningNodeIds));
-        for (String address : peerAddresses.get()) {
-            environment
-                    .getCoordinatorPeer(address)
-                    .sendMessage(new StallReport(environment.getNodeId(), false, false, contacts));
-            nodeIds.forEach(nodeId ->
-                    environment.getCoordinatorPeer(address).sendMessage(new StallReport(nodeId, false, true)));
+        for (Peer coordinator : otherCoordinators.get()) {
+            coordinator.sendMessage(new StallReport(environment.getNodeId(), false, false, contacts));
+            nodeIds.forEach(nodeId -> coordinator.sendMessage(new StallReport(nodeId, false, true)));
         }
         nodeIds.clear();
         joiningNodeIds.clear();

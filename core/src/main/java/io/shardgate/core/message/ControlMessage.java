@@ -59,6 +59,7 @@ public sealed interface ControlMessage extends Message {
      * @param retainedContinuityId the ID in the record that the process has locked and cannot continue, until its first log write replaces
      *     that record; otherwise 0
      * @param emptyDirectoryId identifies the data directory until its first join, which stores {@code diskId}; otherwise 0
+     * @param peerSilenceMillis for each position of {@code membership}, the age of that member's last store report; empty from release 0.3.0
      */
     @Tag(70)
     record Heartbeat(
@@ -105,7 +106,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(140) long shardBaseIndex,
             @Tag(141) int commonFormatLevel,
             @Tag(700) long retainedContinuityId,
-            @Tag(740) long emptyDirectoryId)
+            @Tag(740) long emptyDirectoryId,
+            @Tag(805) List<Integer> peerSilenceMillis)
             implements ControlMessage {}
 
     /**
@@ -315,9 +317,13 @@ public sealed interface ControlMessage extends Message {
      * Asks a member to keep the stores of the children of {@code route} ready, for as long as the request is repeated.
      *
      * @param isSwitchDue the primary is to log the split
+     * @param switchTerm if positive, only the primary of that term may do so
      */
     @Tag(value = 520, level = FormatLevels.SHARD_SPLITS)
-    record SplitRequest(@Tag(1) ShardRoute route, @Tag(2) boolean isSwitchDue) implements ControlMessage {}
+    record SplitRequest(
+            @Tag(1) ShardRoute route,
+            @Tag(2) boolean isSwitchDue,
+            @Tag(3) long switchTerm) implements ControlMessage {}
 
     /** {@code refusal} is empty unless the member cannot take part in the split. */
     @Tag(value = 521, level = FormatLevels.SHARD_SPLITS)
@@ -330,6 +336,10 @@ public sealed interface ControlMessage extends Message {
     /** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
+
+    /** Asks a storage node to send a {@link TimingMessage.ConnectionProbe} to each client of an earlier release. */
+    @Tag(809)
+    record ProbeOutdatedClients() implements ControlMessage {}
 
     /** Asks the primary of {@code term} to log {@code decision}, if the shard's dispute still has {@code changeIndex}. */
     @Tag(value = 450, level = ShardDispute.DECISION_FORMAT_LEVEL)
@@ -398,6 +408,7 @@ public sealed interface ControlMessage extends Message {
      * @param scannedKeyCount the keys that {@code SCAN} has returned; cumulative like {@code readCount}
      * @param lostRanges the sequences that forced recoveries have skipped, oldest first
      * @param isTrimPending {@code sizeBytes} may include rows of the shard's sibling
+     * @param restartSequence that of the shard's {@link MoveMessage.HandoffNotice}
      */
     record ShardReport(
             @Tag(1) ShardRoute route,
@@ -411,7 +422,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(9) @Nullable MoveProgress move,
             @Tag(10) long scannedKeyCount,
             @Tag(11) List<SequenceRange> lostRanges,
-            @Tag(20) boolean isTrimPending) {
+            @Tag(20) boolean isTrimPending,
+            @Tag(760) long restartSequence) {
         public ShardReport(
                 ShardRoute route,
                 boolean isServed,
@@ -436,7 +448,8 @@ public sealed interface ControlMessage extends Message {
                     move,
                     scannedKeyCount,
                     lostRanges,
-                    false);
+                    false,
+                    0);
         }
 
         public ShardReport withLostRanges(List<SequenceRange> ranges) {
@@ -452,7 +465,8 @@ public sealed interface ControlMessage extends Message {
                     move,
                     scannedKeyCount,
                     ranges,
-                    isTrimPending);
+                    isTrimPending,
+                    restartSequence);
         }
     }
 }

@@ -151,6 +151,10 @@ public final class MetadataEnsemble {
         witnesses.clearAnswers();
     }
 
+    public long getElectionCount() {
+        return electionNumber;
+    }
+
     public long getEpochId() {
         return version.epoch.id();
     }
@@ -177,6 +181,13 @@ public final class MetadataEnsemble {
         }
         if (leader != null && !leader.isResponsive() && context.random().nextBoolean(0.3)) {
             deposeLeader(0);
+        }
+        if (leader != null
+                && leader.reachability == MetadataStore.Reachability.UNREACHABLE
+                && candidates.stream()
+                        .anyMatch(client -> client.reachability == MetadataStore.Reachability.SUCCESSOR)) {
+            context.coverage().countEvent("metadata.unreachableLeader");
+            leader.resignElection();
         }
         if (leader != null || !isAvailable || candidates.isEmpty()) {
             return;
@@ -399,6 +410,7 @@ public final class MetadataEnsemble {
         private byte[] knownFormatEntry = new byte[0];
         private @Nullable Session session;
         private long lastNoticeNanos;
+        private Reachability reachability = Reachability.REACHABLE;
 
         Client(SimulatedProcess process) {
             this.process = process;
@@ -442,6 +454,11 @@ public final class MetadataEnsemble {
                 resignedClient = this;
                 deposeLeader(0);
             }
+        }
+
+        @Override
+        public void setReachability(Reachability newReachability) {
+            reachability = newReachability;
         }
 
         @Override
