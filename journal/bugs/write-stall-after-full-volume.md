@@ -9,6 +9,7 @@ All three members restarted within 40 ms, each with over 180 of 512 MiB free, in
 with that error instead of waiting. No other reader of that error acts on a soft one.
 
 **Fix.** `StoreWriter` repeats such a write every millisecond. It has had no effect, and flushes and compactions still run. A failed flush returns `IOError`, and still restarts the node.
+Another tester found that a purge's deletions bypassed that repetition (1 of 5 runs), so they now use it too.
 
 **Rejected.** `Resume` does nothing for a soft error, and the Java binding lacks it.
 

@@ -119,7 +119,7 @@ final class RecordSplitter {
                     synchronized (writer) {
                         byte[] record = database.get(options, recordKey);
                         if (record == null || !isHeader(recordKey, record)) {
-                            database.delete(writeOptions, key);
+                            StoreWriter.runWrite(() -> database.delete(writeOptions, key));
                         }
                     }
                 }

@@ -75,7 +75,8 @@ final class StorePurger {
     /** Returns {@code isComplete}. */
     private boolean finishPurge(boolean isComplete, byte[] proofKey, byte[] request) throws RocksDBException {
         if (isComplete) {
-            calls.getDatabase().put(context.resources().getWriteOptions(), proofKey, request);
+            StoreWriter.runWrite(
+                    () -> calls.getDatabase().put(context.resources().getWriteOptions(), proofKey, request));
             flushRows();
         } else {
             context.maintenance().schedulePurge();

@@ -104,7 +104,7 @@ final class StoreWriter {
     }
 
     /** Waits while RocksDB has stopped writes. RocksDB does so itself only until a compaction has met ENOSPC, whose error stays set. */
-    private static void runWrite(StoreCalls.Operation write) throws RocksDBException {
+    static void runWrite(StoreCalls.Operation write) throws RocksDBException {
         while (true) {
             try {
                 write.runOperation();

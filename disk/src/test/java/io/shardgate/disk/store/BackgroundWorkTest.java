@@ -6,9 +6,12 @@ import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.disk.fault.FileInterceptor;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
@@ -21,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flushes, compactions and deletions continue after a fault has ended. */
 class BackgroundWorkTest extends InterceptorTestBase {
@@ -97,8 +102,9 @@ class BackgroundWorkTest extends InterceptorTestBase {
         }
     }
 
-    @Test
-    void stoppedWriteWaitsAfterACompactionHasMetAFullVolume() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedWriteWaitsAfterACompactionHasMetAFullVolume(boolean isPurge) throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             RocksShardStore store = (RocksShardStore) fixture.catalog().openStore(STORE_ID);
             fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
@@ -108,6 +114,10 @@ class BackgroundWorkTest extends InterceptorTestBase {
             waitForCompaction();
             assertThat(interceptor.clearFault()).isOne();
 
+            if (isPurge) {
+                fixture.catalog().setFormatLevelSource(() -> FormatLevels.MAX_SUPPORTED);
+                eraseLargeRecord(store);
+            }
             interceptor.blockCalls(".sst", CallKind.SYNC);
             CompletableFuture<Void> write;
             try {
@@ -117,7 +127,12 @@ class BackgroundWorkTest extends InterceptorTestBase {
                     writeRows(store, 1);
                     store.startFlush();
                 }
-                write = CompletableFuture.runAsync(() -> writeRows(store, 101));
+                write = CompletableFuture.runAsync(() -> {
+                    if (isPurge) {
+                        store.getPurger().purgeIfRequested();
+                    }
+                    writeRows(store, 101);
+                });
                 await().during(Duration.ofSeconds(1)).until(() -> !write.isDone());
             } finally {
                 interceptor.clearFault();
@@ -126,6 +141,19 @@ class BackgroundWorkTest extends InterceptorTestBase {
             assertThat(write).succeedsWithin(TIMEOUT);
             assertThat(listKeys(store)).contains("row-00000100");
         }
+    }
+
+    /** Leaves the record's parts to the next purge. */
+    private static void eraseLargeRecord(ShardStore store) {
+        byte[] key = {RowTables.PERMANENT_REQUESTS, 1};
+        store.applyBatch(
+                List.of(RowChange.createChange(key, new byte[2 * RecordSplitter.PART_BYTES])),
+                store.getAppliedSequence() + 1);
+        store.applyBatch(
+                List.of(
+                        RowChange.createChange(key, new byte[1]),
+                        RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[] {1})),
+                store.getAppliedSequence() + 1);
     }
 
     /** Another program takes the space that the reserve has released for the flush, and only that. */
