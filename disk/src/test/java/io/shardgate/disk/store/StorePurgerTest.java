@@ -33,7 +33,7 @@ class StorePurgerTest {
             store.applyBatch(
                     List.of(
                             RowChange.createChange(KEY, null),
-                            RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[16])),
+                            RowChange.createChange(new byte[] {RowTables.PURGE_REQUEST}, new byte[] {1})),
                     2);
             store.getPurger().purgeIfRequested();
             assertThat(snapshot.getRow(KEY)).asString().isEqualTo(EMAIL);
