@@ -26,7 +26,9 @@ All ran on 4 cores of a host with a load of 50 to 120, most beside a build or th
 | `handoffs` | 15,445 | One timeout of a trade, also from the first 0.2 s. No other violation. |
 | Rolling upgrade from 0.3.0, with the rollback | 134,450 | Two `session read before a seen trade`, both of a legacy session through a router of 0.3.0: [that release's bug](bugs/call-without-transactions-misses-trade.md). Legacy sessions were then kept out of the trades, which also hid every read through this release's routers. |
 | The same, with an exemption only for such a session's read of one wallet through a router of 0.3.0 | 154,721 | Passed. 205 reads had the exemption, and none needed it. |
-| `identity`, 4 minutes beside a build | | **Failed** with two timeouts of reads in the first 8 s, before any fault. No other violation. |
+| `PreviousReleaseUpgradeTest`, with the build and the client libraries of 0.3.0 | | Passed, in about 19 minutes |
+| `damage`, 4 minutes | 44,095 | Passed |
+| `identity`, 4 minutes beside a build | 51,831 | **Failed** with two timeouts of reads in the first 8 s, before any fault. No other violation. |
 | `handoffs`, second run | 16,696 | Passed |
 | Soak of 6 minutes at 500 operations/s, first run | | Failed. The router refused its trades, which had no request IDs. `malloc_used_mib` of both sampled storage nodes, and one's descriptors, still grew. |
 | The same, with request IDs | 56,192 trades | No wrong answer, and the memory was flat. **Failed**, because the storage nodes' descriptors grew from 260 to 413 and 451. They are table files, up to 36 in a store of 6 MB. Whether compactions bound them is not traced. |
