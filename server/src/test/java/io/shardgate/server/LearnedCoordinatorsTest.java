@@ -32,6 +32,21 @@ class LearnedCoordinatorsTest {
     }
 
     @Test
+    void incarnationsNeedTheSameContinuityIdAndCommandLine() {
+        List<String> addresses = List.of("a", "b", "c");
+        LearnedCoordinators learned = LearnedCoordinators.locateInDataDirectory(directory, "node", addresses);
+        learned.storeIncarnations(7, List.of(-1L, 2L));
+
+        assertThat(learned.readIncarnations(7)).containsExactly(-1L, 2L);
+        assertThat(learned.readIncarnations(8)).isEmpty();
+        assertThat(LearnedCoordinators.locateInDataDirectory(directory, "copy", addresses)
+                        .readIncarnations(7))
+                .isEmpty();
+        learned.recordAdoption(true);
+        assertThat(learned.readIncarnations(7)).isEmpty();
+    }
+
+    @Test
     void adoptionDropsTheAddressesOnlyAtItsFirstStart() throws IOException {
         assertThat(startNode("node", true, "a", "b", "c")).containsExactly("a", "b", "c");
         storeLearnedAddresses();

@@ -46,6 +46,8 @@ class SplitAdmissionTest extends SplitFixture {
         Predicate<Envelope> isSwitchRequest =
                 envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
         Host former = scenario.getElectedCoordinator();
+        // The first delivery makes the members prepare the children again.
+        Fault repetition = scenario.network.replayMessages(isSwitchRequest);
         Fault switchDelay = scenario.network.holdMessages(isSwitchRequest);
         scenario.cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
         scenario.runUntilSent(isSwitchRequest);
@@ -55,6 +57,8 @@ class SplitAdmissionTest extends SplitFixture {
 
         scenario.cluster.runCommand(new AdminCommand.PinShard(0), AdminResult.Done.class);
         switchDelay.endFault();
+        scenario.runForMillis(300);
+        repetition.endFault();
         scenario.runForMillis(30_000);
 
         assertThat(fetchShardIds()).containsExactly(0);
