@@ -241,6 +241,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Old metadata and a superseded spare revived a deposed primary](superseded-spare-revives-a-primary.md)
 - [A survey took an earlier reply for its own](survey-counts-an-earlier-reply.md)
 - [Three members on replaced disks were not told which disks to use](three-former-disks.md)
+- [A power loss during a rebuild needed an operator if the rebuilt member returned at a new address](rebuilding-disk-at-a-new-address.md)
 - [The answer of a crashed coordinator outlived its reboot](answer-of-a-crashed-witness.md)
 - [Two old disks were appointed while the member with the write was joining](appointment-overtakes-a-join.md)
 - [An intact primary and follower wait in a new epoch beside a lost disk](readmission-beside-a-lost-disk.md)
@@ -416,6 +417,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
 - [`NOSPACE` outlasted deletions, and the stores grew](deletions-free-no-space.md)
+- [The soak failed on growing descriptors](soak-keeps-request-records.md)
 - [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
 - [Erased stored replies stayed in the files](erased-replies-in-files.md)
 - [An idle group kept erased values in `log/last-blocks`](erased-values-in-last-blocks.md)
@@ -475,6 +477,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Tests
 
+- [The test of a broken invariant raced an appointment](broken-invariant-test-raced-an-appointment.md)
 - [The batcher's test timed out on a busy machine](batcher-test-timeout.md)
 - [The convergence check trusted the reported mismatches](convergence-of-disputed-stores.md)
 - [A router test timed out on a slow host](fake-node-without-route-replies.md)
