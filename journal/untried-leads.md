@@ -4,6 +4,7 @@ Independent model testers and fixers noted these from reading the code. None has
 
 | Area | Lead |
 |---|---|
+| Router | A command for a down group can keep the pool's overdraft, so that a healthy group's reply above the reserve, a sixteenth of the pool, waits until that outage is reported. |
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
 | Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |

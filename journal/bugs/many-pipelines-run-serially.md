@@ -33,4 +33,7 @@ The steps failed because their input filled the pool, and the overdraft went to 
 **Still open.** An independent model tester of the core sent 2,000 pipelines of 1.5 MB each. Another client's commands of 300 KB then got no reply in 30 s, also after these fixes: waiters get the overdraft in the order
 of their arrival, and a search beyond 1 MiB still needs it. Opening the reserve to the first command of each connection was rejected by reasoning, because a burst of saves for a down group would take it before that group is known to be full.
 
+100 pipelines of 16 MB did the same at a load of 130 on 32 cores, before these fixes too; the [smaller pool](pool-and-overdraft-exceed-heap.md) delayed three of four probes there, against one with the former size.
+9,000 TLS pipelines on a router of 768 MiB completed 14,214 writes in 25 s, and none in the last seconds. The router used a whole core, probably for each connection's check every 50 ms; this was not traced.
+
 **Tests.** `ManyPipelinesTest`, `CreditPoolTest.useBeyondTheCreditPermitsNoFurtherUse` and `tlsRecordsLeaveTheCreditForRunningTheirCommands`.

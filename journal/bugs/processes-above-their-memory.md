@@ -30,6 +30,9 @@ A smaller heap would lower the stated size limits. Refusing to start would stop 
 **Second fix, in part.** The excess ends a process only where a limit is enforced. A process now refuses a machine or container below its role's peak: 1 GiB for a storage node and 768 MiB for a router, as measured above,
 and 512 MiB for a coordinator, which is its heap limit and an estimate of the JVM. Small containers must be enlarged before the upgrade. On a larger machine, a small `--memory` still starts, and can be exceeded.
 
+**Measured again,** with TLS clients that each sent a pipeline of 150 writes: a router of 230 MiB peaked at 514 MiB with 3,000 of them, and one of 768 MiB at 941 MiB with 9,000. So the router's peak above does not cover
+that many busy TLS connections. No accounting alone fits a small `--memory`: the largest command needs 184 MiB of heap beside the JVM, so it would take replies that stream through files, which were not built.
+
 A cluster at format level 2 keeps whole records, so that it can be rolled back.
 
 **Tests.** `PeakMemoryTest`, `LargeRequestRecordTest`, `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`, `TlsMemoryTest`, and `ResourceOptionsTest.refusesAContainerThatTheLargestRequestsCanExceed`. `SmallestMemoryTest` is an expected failure.
