@@ -8,6 +8,8 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -45,6 +47,27 @@ class DeclaredRestoreTest extends AbandonedHistoryFixture {
         }
 
         assertThat(clusterIds).doesNotHaveDuplicates();
+    }
+
+    /** The keys "a" and "b" are in different shards. */
+    @Test
+    void clientWithoutEntriesTradesInARestoredCluster() {
+        runDeclaredRestore(backup);
+        writeValue("new");
+        List<Reply> replies = new ArrayList<>();
+
+        RouterConnection.sendCall(
+                router,
+                List.of("POOLS", "TRANSACTIONS", "SPLITS"),
+                -1,
+                false,
+                "",
+                List.of("TXN", "2", "EXISTS", "a", "2", "EXISTS", "b"),
+                replies::add,
+                (_, _) -> {});
+        runForSeconds(2);
+
+        assertThat(replies).singleElement().hasToString("[1, [0, 1]]");
     }
 
     @Test
