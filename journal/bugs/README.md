@@ -91,6 +91,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Commands that waited for a down group kept the replies of healthy ones](retained-parts-fill-the-pool.md)
 - [Thousands of pipelines ran one at a time](many-pipelines-run-serially.md)
 - [Concurrent `CLIENT LIST` commands stalled a router](client-list-stalls-router.md)
+- [A full pool and its overdraft exceeded a router's heap](pool-and-overdraft-exceed-heap.md)
 - [A saturated router sent only calls that had no time left](saturated-router-sends-late-calls.md)
 - [No eviction freed a paused client's input, or the replies behind its oldest command](paused-clients-keep-input.md)
 - [An unlock ran behind a transaction whose save was evicted](unlock-behind-evicted-transaction.md)
@@ -218,6 +219,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Idle connections kept a coordinator out of the quorum](idle-quorum-connections.md)
 - [An elected coordinator that no storage node reached blocked all failovers](isolated-coordinator-resigns.md)
 - [A process that no coordinator reaches cannot connect to a restarted node](isolated-process-and-restarted-node.md)
+- [A process that reached only the other coordinators was never heard](only-the-elected-coordinator-listened.md)
+- [A coordinator that nobody could connect to stayed elected](unreachable-coordinator-stayed-elected.md)
 - [A primary without a coordinator did not exclude its blank follower](late-exclusion-of-a-blank-follower.md)
 - [A flipped bit in `learned-coordinators` kept a node from rejoining](learned-coordinators-checksum.md)
 - [Old metadata removed a member's current disk from the list](list-version-issued-twice.md)
@@ -239,6 +242,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Old metadata and a superseded spare revived a deposed primary](superseded-spare-revives-a-primary.md)
 - [A survey took an earlier reply for its own](survey-counts-an-earlier-reply.md)
 - [Three members on replaced disks were not told which disks to use](three-former-disks.md)
+- [A power loss during a rebuild needed an operator if the rebuilt member returned at a new address](rebuilding-disk-at-a-new-address.md)
 - [The answer of a crashed coordinator outlived its reboot](answer-of-a-crashed-witness.md)
 - [Two old disks were appointed while the member with the write was joining](appointment-overtakes-a-join.md)
 - [An intact primary and follower wait in a new epoch beside a lost disk](readmission-beside-a-lost-disk.md)
@@ -267,6 +271,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A cut-off router never answered a command for an unknown pool](unknown-pool-on-a-cut-off-router.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
 - [A split used the margin of free space, and ignored a pin](split-admission.md)
+- [A pin did not stop a split whose switch a former coordinator had requested](pin-missed-a-former-switch.md)
+- [A router without coordinators never found a shard that was split and drained](router-never-found-split-shard.md)
 - [Empty coordinators never learned a split whose group was removed](split-of-a-removed-group.md)
 - [A split ended all three members for lack of file descriptors](split-without-descriptors.md)
 
@@ -412,6 +418,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
 - [`NOSPACE` outlasted deletions, and the stores grew](deletions-free-no-space.md)
+- [The soak failed on growing descriptors](soak-keeps-request-records.md)
 - [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
 - [Erased stored replies stayed in the files](erased-replies-in-files.md)
 - [An idle group kept erased values in `log/last-blocks`](erased-values-in-last-blocks.md)
@@ -439,6 +446,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`check-stop` counted a dead coordinator](check-stop-dead-coordinator.md)
 - [`node check-stop` permitted a stop that ended the writes](check-stop-ignores-full-member.md)
 - [`check-stop` counted dead coordinators of an external ZooKeeper](check-stop-with-external-zookeeper.md)
+- [`node check-stop` overlooked failed links and expired certificates](check-stop-ignored-links.md)
+- [`status` said `ready` for shards that took no writes](ready-while-a-shard-took-no-writes.md)
 - [One host's idle connections displaced other hosts' logins](idle-connections-displace-logins.md)
 - [JSON output passed a player's control characters to the terminal](json-passed-control-characters.md)
 - [The last user of the users file could not be removed](last-user-keeps-access.md)
@@ -455,6 +464,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A cluster with Ed25519 or P-521 keys never served](tls-key-types.md)
 - [Thousands of incomplete requests ended a process without any secret](unauthenticated-connection-count.md)
 - [An upgrade right after an election ended the routers of the earlier release](upgrade-overlooks-routers.md)
+- [The connections of a lost host blocked `cluster upgrade`](dead-connection-blocked-upgrade.md)
 - [A client without a secret ended a coordinator](zookeeper-client-port.md)
 - [One peer could fill a coordinator's log](zookeeper-log-flood.md)
 - [The certificate alert ended when the certificate expired](certificate-alert-ended-at-expiry.md)
@@ -468,6 +478,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Tests
 
+- [The test of a broken invariant raced an appointment](broken-invariant-test-raced-an-appointment.md)
 - [The batcher's test timed out on a busy machine](batcher-test-timeout.md)
 - [The convergence check trusted the reported mismatches](convergence-of-disputed-stores.md)
 - [A router test timed out on a slow host](fake-node-without-route-replies.md)

@@ -13,6 +13,7 @@ import io.shardgate.core.message.DataMessage.TransactionReport;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RelayMessage;
 import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.TimingMessage.Ping;
@@ -281,6 +282,9 @@ public final class Router implements StateMachine {
         if (message instanceof MapUpdate update) {
             handleMapUpdate(sender, update);
             return;
+        } else if (message instanceof RelayMessage relayMessage) {
+            subscription.getCoordinatorRoute().handleMessage(sender, relayMessage, this::handleMessage);
+            return;
         } else if (message instanceof SlowMemberNotice notice) {
             reachability.handleSlowMember(notice);
             return;
@@ -314,6 +318,9 @@ public final class Router implements StateMachine {
             }
             case DataRefusal refusal -> {
                 node.recordUtilization(refusal.hints());
+                if (refusal.shardRoute() != null) {
+                    routes.inferSplits(refusal.shardRoute());
+                }
                 learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
                 responses.handleRefusal(node, refusal, nowNanos);
                 followHints(node, refusal.hints(), nowNanos);
@@ -353,6 +360,11 @@ public final class Router implements StateMachine {
     /** Returns whether the process may keep a fragment of a node's reply. */
     public boolean reserveReplyFragment(long callId, int offset, int fragmentBytes) {
         return responses.reserveFragment(callId, offset, fragmentBytes);
+    }
+
+    /** Reports that the complete reply to {@code callId} begins or ceases to wait for a worker thread. */
+    public void setReplyDecoding(long callId, boolean isDecoding) {
+        responses.setDecoding(callId, isDecoding);
     }
 
     /** Reports that a node's reply was discarded, because the process had no memory for it. */

@@ -6,7 +6,6 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +16,6 @@ class ReportedReadinessTest {
     private final Scenario scenario = new Scenario(1, 1);
 
     @Test
-    @ExpectedFailure(STATUS_DESCRIPTION)
     void idleGroupThatCannotCommitIsNotReady() {
         List<Host> remaining = List.of(scenario.getPrimary(0), scenario.getSyncFollower(0));
         scenario.getAsyncFollower(0).killProcess();
@@ -29,7 +27,21 @@ class ReportedReadinessTest {
     }
 
     @Test
-    @ExpectedFailure(STATUS_DESCRIPTION)
+    void groupWithoutDiskSpaceIsNotReady() {
+        int volumeBytes = 2_000_000;
+        for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
+            member.setVolumeBytes(volumeBytes);
+            member.setReserveBytes(volumeBytes / 16);
+            member.setForeignBytes(volumeBytes - member.getImage().getUsedBytes());
+        }
+        scenario.runForMillis(20_000);
+
+        assertReadinessMatchesWrite();
+        assertThat(scenario.runCommand("SET", "sword", "bought")).asString().contains("NOSPACE");
+        assertThat(scenario.runCommand("GET", "sword").isNull()).isTrue();
+    }
+
+    @Test
     void shardWithoutAnIntactCopyIsNotReady() {
         DamageScenario damage = new DamageScenario(scenario);
         scenario.submitDeposit();

@@ -85,7 +85,8 @@ final class StatusReporter {
             @Nullable MoveManager moves,
             boolean isShuttingDown,
             @Nullable StoreHealth storeHealth,
-            boolean isLagging) {
+            boolean isLagging,
+            List<Integer> peerSilenceMillis) {
         LocalMember member = data.member();
         Role role = roles.getRole();
         long shardBaseIndex = shardBase != null
@@ -138,7 +139,8 @@ final class StatusReporter {
                 shardBaseIndex,
                 context.environment().getCommonFormatLevel(),
                 member.getContinuity().getRetainedContinuityId(),
-                member.getEmptyDirectoryId());
+                member.getEmptyDirectoryId(),
+                peerSilenceMillis);
     }
 
     void reportReadLoad() {
