@@ -2,8 +2,7 @@
 """Runs a local cluster under load, trades, expiry, a backup, moves, splits and random faults, and checks that its resource use stays flat.
 
 The first process of each group, of the routers and of the coordinators is paused but never killed, because a restart
-would hide a leak. The kills of a group's second member go to its third, because a group frees request records only while two members
-have run for ten minutes. The first processes are sampled once a minute, after a full collection. Needs JAVA_HOME to be a JDK.
+would hide a leak. Those processes are sampled once a minute, after a full collection. Needs JAVA_HOME to be a JDK.
 """
 
 import argparse
@@ -30,8 +29,6 @@ from promise_check.soak_load import run_soak_load
 MEBIBYTE = 1 << 20
 SAMPLE_INTERVAL_SECONDS = 60
 WINDOW_COUNT = 6
-# Request records accumulate for 12 minutes, and the first of the compared windows has its median at 5/12 of the run.
-MIN_MINUTES = 30
 # A figure is flat if its median in the last window exceeds the highest median of the two windows around the middle of
 # the run by at most this share, plus the figure's allowance for noise.
 GROWTH_TOLERANCE = 0.05
@@ -65,12 +62,8 @@ class Soak:
             self.split_count += 1
 
     def inject_fault(self) -> None:
-        nodes = self.list_nodes()
-        node = self.generator.choice(nodes)
+        node = self.generator.choice(self.list_nodes())
         fault = "pause" if is_sampled(node) or self.generator.random() < 0.4 else "kill"
-        if fault == "kill" and node["role"] == "storage":
-            third_member_id = node["id"][:-1] + "2"
-            node = next(member for member in nodes if member["id"] == third_member_id)
         duration = self.generator.choice([0.3, 1, 2, 4])
         print(f"{time.strftime('%T')} {fault} {node['id']} for {duration} s", flush=True)
         self.fault_counts[fault] += 1
@@ -162,14 +155,14 @@ def print_trends(series: dict[tuple[str, str], list[float]]) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True, help="must not exist")
-    parser.add_argument("--minutes", type=int, default=MIN_MINUTES)
+    parser.add_argument("--minutes", type=int, default=30)
     parser.add_argument("--rate", type=int, default=6000, help="operations per second")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--launcher", type=Path, default=Path(__file__).parents[1] / "bin/shardgate")
     arguments = parser.parse_args()
-    if arguments.minutes < MIN_MINUTES:
-        parser.error(f"--minutes {arguments.minutes} is below the minimum of {MIN_MINUTES}")
+    if arguments.minutes < WINDOW_COUNT:
+        parser.error(f"--minutes {arguments.minutes} is below the minimum of {WINDOW_COUNT}")
     if arguments.output_directory.exists():
         parser.error(f"--output-directory {arguments.output_directory} already exists")
     if not Path(os.environ.get("JAVA_HOME", ""), "bin/jcmd").exists():

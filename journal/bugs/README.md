@@ -418,7 +418,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
 - [`NOSPACE` outlasted deletions, and the stores grew](deletions-free-no-space.md)
-- [The soak failed on growing descriptors](soak-keeps-request-records.md)
+- [The soak fails on growing descriptors (open)](soak-keeps-request-records.md)
 - [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
 - [Erased stored replies stayed in the files](erased-replies-in-files.md)
 - [An idle group kept erased values in `log/last-blocks`](erased-values-in-last-blocks.md)

@@ -19,3 +19,6 @@ Hiding the key without an entry was rejected. Take two runs in which no member c
 Their disks equal those of a run without that read, so they return the key. The first read must therefore not report it as absent, and the primary cannot tell the two runs apart. Nobody else has checked this argument.
 
 **Tests.** `ExpiryTest.sweepContinuesDuringAMove` and `fullGroupDeletesExpiredKeysWithinAPartOfItsReserve`, and `ExpiryInFullGroupTest`, which also has the expected failure. The error reply has none.
+
+**Review.** An independent model agreed that hiding an expired key needs some durable write, but not that this makes the bug unfixable. The members can still append when only the allowance
+is used up, and one record of constant size, that every deadline up to a time has passed, would hide any number of keys. That was not built.

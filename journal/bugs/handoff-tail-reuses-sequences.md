@@ -12,3 +12,5 @@ A field in `Activate` would have needed level 5 in the target's group, and write
 **Cost.** One range for a move whose source fails over during its switch.
 
 **Test.** `HandoffTailRecoveryTest`. A first version passed without the fix, because a router knew the commit, and because the target's log still had the imported write.
+
+**Review.** Below level 5, an independent model found no fix: the survivor's log is the same whether or not a target of 0.3.0 has reused the sequence. No test runs that case, so it is a known issue and no limit.

@@ -71,3 +71,6 @@ both running coordinators have the state of the harmless run. A third model trie
 
 Seed 5109321 at adc595ef is the same kind of limit: two restarted members beside a lost disk, in a new epoch. Its metadata listed neither of their disks, so `group resume`, which the simulated operator chose, was refused. It now
 runs `group recover` there, as `status` advises (`UnattendedResumeTest.forcedRecoveryKeepsTheWritesOfDisksThatOldMetadataLacks`).
+
+**Review of seed 5109321.** An independent model confirmed that the group must wait: if one member is cut off, the others commit in a later term, one of them and the metadata return to snapshots, and the third
+loses its disk, the reports are the same. Nothing shows that it needs `group recover` instead of `group resume`, so that part is a known issue.

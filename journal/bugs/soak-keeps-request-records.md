@@ -1,4 +1,4 @@
-# The soak failed on growing descriptors
+# The soak fails on growing descriptors (open)
 
 **Found by** a model that ran `tools/soak.py` for 6 minutes after it had gained trades and a backup.
 
@@ -8,8 +8,8 @@
 Records are freed only by the [confirmed clocks](../watermark-expires-ids.md) of two members, which takes ten minutes of uptime each. The soak killed two members of each group about every five minutes.
 The manual still had a removed rule by which one such clock sufficed.
 
-**Fix.** The files are bounded by the retention, plus the time for which a group lacks two such members. The product is unchanged: one confirmed clock that is wrong, and a short error of the others, would otherwise refuse current IDs.
-The soak now gives the kills of each group's second member to its third, and runs for at least 30 minutes. The number of faults and the rule for a flat figure are the same. It no longer kills two different members of a group.
+**Attempt.** The files are bounded by the retention, plus the time for which a group lacks two such members. The product is unchanged: one confirmed clock that is wrong, and a short error of the others, would otherwise refuse current IDs.
+For one run, the soak gave the kills of each group's second member to its third, and ran for at least 30 minutes. The number of faults and the rule for a flat figure were the same. It then never killed two different members of a group.
 
 In one run at 600 operations/s on four shared cores, with 36 kills and 67 pauses, the descriptors fell from 583 to 317 in the eleventh minute and stayed flat. No client check failed.
 
@@ -17,3 +17,5 @@ In one run at 600 operations/s on four shared cores, with 36 kills and 67 pauses
 may have ended just before it. A fix needs the time of the last recovery in the metadata; it was not built.
 
 **Tests.** `tools/soak.py`. `HalfDoneTradeTest.receiptsAreDiscardedAlthoughACoordinatorWasElectedMeanwhile` is the expected failure.
+
+**Review.** An independent model found that the changed kills excuse unbounded growth under frequent restarts, although the product is unchanged. The soak has its former workload again, and the bug is open.
