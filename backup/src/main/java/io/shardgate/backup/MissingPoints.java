@@ -1,5 +1,6 @@
 package io.shardgate.backup;
 
+import io.shardgate.backup.format.LastPoint;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
@@ -17,18 +18,18 @@ public final class MissingPoints {
     /** Returns why the last listed point may not be the newest one. */
     public static Optional<String> findMissingEnd(ClusterArchive archive) throws IOException {
         try {
-            Optional<PointName> recorded = archive.findRecordedLastPoint();
+            Optional<LastPoint> recorded = archive.findRecordedLastPoint();
             return recorded.isPresent()
-                            && archive.listPoints(recorded.get().number()).isEmpty()
+                            && archive.listPoints(recorded.get().getNumber()).isEmpty()
                     ? Optional.of("the newest points are missing, up to "
-                            + recorded.get().formatName())
+                            + recorded.get().pointName())
                     : Optional.empty();
         } catch (DamagedArchiveException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
-    /** Returns the gaps in {@code names} that may have had a later point than {@code selected} at or before {@code time}. */
+    /** Returns the gaps in and after {@code names} that may have had a later point than {@code selected} at or before {@code time}. */
     public static List<String> listGapsAfter(
             ClusterArchive archive, List<PointName> names, PointName selected, Instant time) throws IOException {
         if (time.equals(selected.getTime())) {
@@ -39,7 +40,11 @@ public final class MissingPoints {
         while (endIndex < names.size() - 1 && !names.get(endIndex).getTime().isAfter(time)) {
             endIndex++;
         }
-        return streamGaps(names.subList(startIndex, endIndex + 1), archive.readFirstKeptNumber())
+        Optional<String> missingEnd =
+                names.get(endIndex).getTime().isAfter(time) ? Optional.empty() : findMissingEnd(archive);
+        return Stream.concat(
+                        streamGaps(names.subList(startIndex, endIndex + 1), archive.readFirstKeptNumber()),
+                        missingEnd.stream())
                 .toList();
     }
 

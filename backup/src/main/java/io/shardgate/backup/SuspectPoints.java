@@ -1,5 +1,7 @@
 package io.shardgate.backup;
 
+import io.shardgate.backup.format.LastPoint;
+import java.util.Optional;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -22,13 +24,12 @@ public final class SuspectPoints {
     public static List<String> listReasons(ClusterArchive archive, PointName name, List<ShardChain> chains)
             throws IOException {
         List<String> reasons = new ArrayList<>(listConflictReasons(archive, name.number(), name.number()));
-        MissingPoints.findMissingEnd(archive).ifPresent(reasons::add);
         Set<Integer> shardIds = new TreeSet<>();
         chains.stream().filter(ShardChain::hasSuspectCheckpoint).forEach(chain -> shardIds.add(chain.shardId()));
         RestorePoint point = archive.readPoint(name);
-        List<PointName> laterNames = archive.listPoints(name.number());
         try {
-            archive.readPoint(laterNames.isEmpty() ? name : laterNames.getLast()).listDifferencesSince(point).stream()
+            readKnownDifferences(archive, archive.listPoints(name.number())).stream()
+                    .filter(difference -> !point.differences().contains(difference))
                     .map(StoreDifference::shardId)
                     .filter(id -> chains.stream().anyMatch(chain -> ShardIds.haveCommonSlots(chain.shardId(), id)))
                     .forEach(shardIds::add);
@@ -37,6 +38,34 @@ public final class SuspectPoints {
         }
         shardIds.forEach(shardId -> reasons.add(describeDifference(shardId, name)));
         return reasons;
+    }
+
+    /**
+     * Returns every scrub's difference that the archive has learned of. {@code names} end with the newest listed point.
+     *
+     * @throws DamagedArchiveException if neither that point nor its {@link LastPoint} can be read
+     */
+    public static List<StoreDifference> readKnownDifferences(ClusterArchive archive, List<PointName> names)
+            throws IOException {
+        Optional<LastPoint> recorded = findIntactRecord(archive);
+        // A change of coordinator can use a number twice.
+        if (recorded.isPresent()
+                && (names.isEmpty()
+                        || names.getLast().number() < recorded.get().getNumber()
+                        || names.getLast().formatName().equals(recorded.get().pointName()))) {
+            return recorded.get().differences();
+        }
+        try {
+            return names.isEmpty() ? List.of() : archive.readPoint(names.getLast()).differences();
+        } catch (DamagedArchiveException e) {
+            // Release 0.3.0 writes no record, and learns of no difference.
+            if (names.size() > 1
+                    && archive.findRecordedLastPoint().isEmpty()
+                    && archive.readPoint(names.get(names.size() - 2)).retention() == null) {
+                return List.of();
+            }
+            throw e;
+        }
     }
 
     /** Returns why some point from {@code firstNumber} to {@code lastNumber} may be of another copy of the cluster. */
@@ -54,6 +83,14 @@ public final class SuspectPoints {
             }
         }
         return reasons;
+    }
+
+    private static Optional<LastPoint> findIntactRecord(ClusterArchive archive) throws IOException {
+        try {
+            return archive.findRecordedLastPoint();
+        } catch (DamagedArchiveException _) {
+            return Optional.empty();
+        }
     }
 
     static String describeDifference(int shardId, PointName name) {

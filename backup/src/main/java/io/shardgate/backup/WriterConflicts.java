@@ -37,15 +37,18 @@ public final class WriterConflicts {
         }
     }
 
-    /** Each point continues its predecessor, so a binary search finds the first foreign one. */
+    /** Outside the resolved conflicts, each point continues its predecessor, so a binary search finds the first foreign one. */
     private static void recordForeignPoints(
             ClusterArchive archive, PointName lastName, Predicate<RestorePoint> isForeign, long lastNumber)
             throws IOException {
         if (!mayBeForeign(archive, lastName, isForeign)) {
             return;
         }
+        List<ConflictName> conflicts = archive.listConflicts();
         List<PointName> names = archive.listPoints().stream()
                 .filter(name -> name.number() < lastName.number())
+                .filter(name -> conflicts.stream()
+                        .noneMatch(known -> !known.isUnresolved() && known.overlapsPoints(name.number(), name.number())))
                 .toList();
         int lowIndex = 0;
         int highIndex = names.size();
@@ -58,7 +61,7 @@ public final class WriterConflicts {
             }
         }
         long firstNumber = (highIndex == names.size() ? lastName : names.get(highIndex)).number();
-        if (archive.listConflicts().stream()
+        if (conflicts.stream()
                 .noneMatch(known -> known.firstNumber() <= firstNumber && known.lastNumber() == lastNumber)) {
             archive.writeConflict(new ConflictName(firstNumber, lastNumber));
         }

@@ -282,6 +282,7 @@ class ArchiveIntegrityTest {
                         List.of(),
                         0,
                         RestorePoint.RetentionRule.fromSettings(SETTINGS),
+                        List.of(),
                         List.of()));
     }
 }

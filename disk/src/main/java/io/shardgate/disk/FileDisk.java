@@ -52,6 +52,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final Duration STORE_IDLE_DELAY = Duration.ofSeconds(20);
 
     private final DataDirectory dataDirectory;
+    private final long directoryBirthTimeNanos;
     private final FileDeleter deleter;
     private final Path temporaryDirectory;
     private final InterruptedCopies interruptedCopies;
@@ -69,6 +70,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private FileDisk(DiskSettings settings, DataDirectory dataDirectory, FileDeleter deleter) throws IOException {
         this.dataDirectory = dataDirectory;
         this.deleter = deleter;
+        directoryBirthTimeNanos = dataDirectory.readBirthTimeNanos();
         continuityDirectory = settings.continuityDirectory();
         Path liveDirectory = dataDirectory.getLiveDirectory();
         deleter.getReserve().releaseForMetadata(0);
@@ -130,6 +132,11 @@ public final class FileDisk implements Disk, AutoCloseable {
                         capacity.getDescriptorBudget()));
         transferService = service;
         return service;
+    }
+
+    @Override
+    public long getDirectoryBirthTimeNanos() {
+        return directoryBirthTimeNanos;
     }
 
     @Override

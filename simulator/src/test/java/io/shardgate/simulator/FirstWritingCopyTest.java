@@ -10,7 +10,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
+import io.shardgate.simulator.cluster.StorageHost;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,10 +22,7 @@ class FirstWritingCopyTest extends BackupFixture {
 
     @Test
     void pointsOfTheCopyAreSuspectAndStaySoAfterTheOriginalRestartsItsBackup() throws IOException {
-        cluster.runCommand(START, AdminResult.Done.class);
-        runForSeconds(3);
-        ClusterArchive archive =
-                new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
+        ClusterArchive archive = startBackup();
         Backup original = takeBackup();
         PointName lastOriginalPoint = archive.listPoints().getLast();
 
@@ -50,26 +47,57 @@ class FirstWritingCopyTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedFailure("the reasons against the copy's last point")
-    void pointsOfTheCopyAreSuspectBeforeTheOriginalRunsAgain() throws IOException {
+    void copyInOtherDirectoriesAddsNoPointUntilItsBackupIsRestarted() throws IOException {
+        ClusterArchive archive = startBackup();
+        Backup original = takeBackup();
+        List<PointName> originalPoints = archive.listPoints();
+
+        cluster.listStorageHosts().forEach(StorageHost::recreateDataDirectory);
+        runFromFiles(original, "copy");
+        startServers();
+        runForSeconds(25);
+
+        assertThat(archive.listPoints()).isEqualTo(originalPoints);
+        assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems()).isEmpty();
+        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("other data directories"));
+
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
         cluster.runCommand(START, AdminResult.Done.class);
-        runForSeconds(3);
-        ClusterArchive archive =
-                new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
+        runForSeconds(5);
+        assertBackupContinuesAfterARestart(archive);
+    }
 
-        runFromFiles(takeBackup(), "copy");
+    @Test
+    void backupContinuesIfTheMembersGetOtherDirectoriesInTurn() throws IOException {
+        ClusterArchive archive = startBackup();
+        for (int memberIndex = 0; memberIndex < 3; memberIndex++) {
+            stopServers();
+            for (int index = memberIndex; index < cluster.listStorageHosts().size(); index += 3) {
+                cluster.listStorageHosts().get(index).recreateDataDirectory();
+            }
+            assertBackupContinuesAfterARestart(archive);
+        }
+    }
 
-        assertThat(listSuspectReasons(archive, archive.listPoints().getLast()))
-                .as("the reasons against the copy's last point")
-                .isNotEmpty();
+    @Test
+    void restoredCloneAddsNoPointToTheOriginalsArchive() throws IOException {
+        ClusterArchive archive = startBackup();
+        copyFilesBack(takeBackup());
+        List<PointName> originalPoints = archive.listPoints();
+
+        declareRestore();
+        startServers();
+        assertThat(runCommand("SET", KEY, "copy")).isEqualTo("OK");
+        cluster.runCommand(START, AdminResult.Done.class);
+        runForSeconds(5);
+
+        assertThat(archive.listPoints()).isEqualTo(originalPoints);
+        assertThat(cluster.fetchStatus().problems()).isEmpty();
     }
 
     @Test
     void firstWriterReportsTheConflictUntilItRestartsItsBackup() throws IOException {
-        cluster.runCommand(START, AdminResult.Done.class);
-        runForSeconds(3);
-        ClusterArchive archive =
-                new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
+        ClusterArchive archive = startBackup();
         Backup copy = takeBackup();
         runFromFiles(copy, "original");
         Backup original = takeBackup();
@@ -89,6 +117,20 @@ class FirstWritingCopyTest extends BackupFixture {
         assertThat(cluster.fetchStatus().problems()).noneMatch(problem -> problem.contains("backup"));
         assertThat(listSuspectReasons(archive, lastOriginalPoint)).isEmpty();
         assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems()).isEmpty();
+    }
+
+    private ClusterArchive startBackup() {
+        cluster.runCommand(START, AdminResult.Done.class);
+        runForSeconds(3);
+        return new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
+    }
+
+    private void assertBackupContinuesAfterARestart(ClusterArchive archive) throws IOException {
+        stopServers();
+        long lastNumber = archive.listPoints().getLast().number();
+        startServers();
+        runForSeconds(3);
+        assertThat(archive.listPoints(lastNumber + 1)).anyMatch(PointName::isConsistent);
     }
 
     private static List<String> listSuspectReasons(ClusterArchive archive, PointName name) throws IOException {

@@ -6,13 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -309,9 +307,7 @@ class TransferFaultTest {
         source.set("gold", "1");
         try (ValkeyServer replica = new ValkeyServer(directory)) {
             synchronizeReplica(replica);
-            source.aclSetUser("default", "-psync", "-sync");
-            source.sendCommand(Protocol.Command.CLIENT, "KILL", "TYPE", "replica");
-            waitForLinkStatus(replica, "down");
+            disconnectReplica(replica);
 
             runTransfer(routerPort, "import", formatUrl(replica.getPort())).assertFailure("master_link_status=down");
         }
@@ -405,34 +401,81 @@ class TransferFaultTest {
             case "CONFIG GET aclfile" -> "*2\r\n$7\r\naclfile\r\n$5\r\nusers\r\n";
             case "CONFIG REWRITE" -> "-ERR The server is running without a config file\r\n";
             case "ACL SAVE" -> {
-                isAclSaved.set(true);
+                isAclSaved.set(source.aclList().getFirst().contains("-@scripting"));
                 yield "+OK\r\n";
             }
             default -> answerInfoAsRedis6(arguments);
         })) {
-            assertThat(runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow")
+            assertThat(runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow", "--allow-temporary-fence")
                             .assertSuccess()
                             .stderr())
-                    .contains("only until it restarts");
+                    .contains("cannot save its settings");
         }
 
         assertThat(isAclSaved).isTrue();
     }
 
     @Test
-    @ExpectedFailure("the write on a promoted replica")
-    void followFailsOrTheSourcesReplicaRefusesWritesAfterAFailover() throws IOException {
+    void replicasOfTheSourceRefuseWritesAfterAFailoverAndARestart() throws IOException {
+        try (ValkeyServer replica = new ValkeyServer(directory);
+                ValkeyServer chainedReplica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            chainedReplica.getClient().replicaof(HOST, replica.getPort());
+            waitForLinkStatus(chainedReplica, "up");
+            source.configSet("min-replicas-to-write", "1000");
+            runTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow")
+                    .assertSuccess();
+
+            assertRefusesWritesAfterPromotion(replica);
+            chainedReplica.restartProcess();
+            assertRefusesWritesAfterPromotion(chainedReplica);
+        }
+    }
+
+    @Test
+    void followFailsIfAReplicaIsPromotedBeforeItsEnd() throws IOException {
         try (ValkeyServer replica = new ValkeyServer(directory)) {
             synchronizeReplica(replica);
+            try (RunningCommand command =
+                    startTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow")) {
+                await().atMost(WAIT_TIMEOUT)
+                        .untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
+                replica.getClient().replicaofNoOne();
+                source.configSet("min-replicas-to-write", "1000");
+
+                command.waitForExit().assertFailure(HOST + ":" + replica.getPort(), "does not replicate");
+            }
+            assertThat(replica.getClient().configGet("min-replicas-to-write")).containsValue("0");
+        }
+    }
+
+    @Test
+    void followCopiesNothingIfTheSourceCannotSaveItsSettings() throws IOException {
+        source.set("gold", "1");
+        source.configSet("min-replicas-to-write", "1000");
+        source.aclSetUser("default", "-config|rewrite");
+
+        runTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow")
+                .assertFailure("cannot save its settings", "--allow-temporary-fence");
+
+        assertThat(jedis.dbSize()).isZero();
+    }
+
+    @Test
+    void replicaThatTheSourceDoesNotListKeepsTheOperatorsFence() throws IOException {
+        try (ValkeyServer replica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            disconnectReplica(replica);
+            replica.getClient().configSet("min-replicas-to-write", "1000");
+            replica.getClient().configRewrite();
             source.configSet("min-replicas-to-write", "1000");
-            CommandResult result = runTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow");
-            replica.getClient().replicaofNoOne();
+            assertThat(runTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow")
+                            .assertSuccess()
+                            .stderr())
+                    .contains("replicas=[]");
 
-            Throwable refusal = catchThrowable(() -> replica.getClient().set("sword", "1"));
-
-            assertThat(result.exitCode() != 0 || refusal != null)
-                    .as("the write on a promoted replica is refused, or the import has failed")
-                    .isTrue();
+            replica.restartProcess();
+            assertRefusesWritesAfterPromotion(replica);
         }
     }
 
@@ -535,6 +578,17 @@ class TransferFaultTest {
     private void synchronizeReplica(ValkeyServer replica) {
         replica.getClient().replicaof(HOST, valkey.getPort());
         waitForLinkStatus(replica, "up");
+    }
+
+    private void disconnectReplica(ValkeyServer replica) {
+        source.aclSetUser("default", "-psync", "-sync");
+        source.sendCommand(Protocol.Command.CLIENT, "KILL", "TYPE", "replica");
+        waitForLinkStatus(replica, "down");
+    }
+
+    private static void assertRefusesWritesAfterPromotion(ValkeyServer replica) {
+        replica.getClient().replicaofNoOne();
+        assertThatThrownBy(() -> replica.getClient().set("sword", "1")).hasMessageStartingWith("NOREPLICAS");
     }
 
     private static void waitForLinkStatus(ValkeyServer replica, String status) {

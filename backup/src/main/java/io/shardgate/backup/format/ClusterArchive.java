@@ -1,5 +1,6 @@
 package io.shardgate.backup.format;
 
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.backup.store.MissingBucketException;
@@ -25,6 +26,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final FileEnvelope ENVELOPE = new FileEnvelope(0x53474152, 1); // "SGAR"
     private static final RecordCodec<RestorePoint> POINT_CODEC = new RecordCodec<>(RestorePoint.class);
     private static final RecordCodec<CheckpointIndex> INDEX_CODEC = new RecordCodec<>(CheckpointIndex.class);
+    private static final RecordCodec<LastPoint> LAST_POINT_CODEC = new RecordCodec<>(LastPoint.class);
     private static final String MARKER_DIRECTORY = "clusters";
     private static final String POINT_DIRECTORY = "points";
     private static final String EXPIRATION_DIRECTORY = "expirations";
@@ -91,15 +93,15 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     }
 
     /** Records a written point, so that the deletion of the newest points is noticed. */
-    public void recordLastPoint(PointName name) throws IOException {
-        writeObject(LAST_POINT_PATH, name.formatName().getBytes(UTF_8));
+    public void recordLastPoint(PointName name, List<StoreDifference> differences) throws IOException {
+        writeObject(LAST_POINT_PATH, LAST_POINT_CODEC.encodeRecord(new LastPoint(name.formatName(), differences)));
     }
 
     /** Release 0.3.0 records none. */
-    public Optional<PointName> findRecordedLastPoint() throws IOException {
+    public Optional<LastPoint> findRecordedLastPoint() throws IOException {
         return findObject(LAST_POINT_PATH) == null
                 ? Optional.empty()
-                : PointName.parseName(new String(readObject(LAST_POINT_PATH), UTF_8));
+                : Optional.of(LAST_POINT_CODEC.decodeRecord(readObject(LAST_POINT_PATH)));
     }
 
     public RestorePoint readPoint(PointName name) throws IOException {
@@ -157,15 +159,20 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     public List<ConflictName> listConflicts() throws IOException {
         return listNames(CONFLICT_DIRECTORY, 0).stream()
                 .flatMap(name -> ConflictName.parseName(name).stream())
+                .distinct()
                 .toList();
     }
 
     public void writeConflict(ConflictName name) throws IOException {
-        writeObject(CONFLICT_DIRECTORY + "/" + name.formatName(), new byte[0]);
+        for (String objectName : name.formatNames()) {
+            writeObject(CONFLICT_DIRECTORY + "/" + objectName, new byte[0]);
+        }
     }
 
     public void deleteConflict(ConflictName name) throws IOException {
-        store.deleteObject(formatName(CONFLICT_DIRECTORY + "/" + name.formatName()));
+        for (String objectName : name.formatNames()) {
+            store.deleteObject(formatName(CONFLICT_DIRECTORY + "/" + objectName));
+        }
     }
 
     /** Returns the lowest point number that has not expired. */

@@ -1,5 +1,6 @@
 package io.shardgate.backup.format;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,7 +10,7 @@ public record ConflictName(long firstNumber, long lastNumber) {
     /** The {@code lastNumber} until an operator has declared one of the clusters the archive's writer. */
     public static final long UNRESOLVED = Long.MAX_VALUE;
 
-    private static final Pattern PATTERN = Pattern.compile("(\\d{19})-from-(\\d{19})");
+    private static final Pattern PATTERN = Pattern.compile("(\\d{19})-from-(\\d{19})(?:\\.copy)?");
 
     static Optional<ConflictName> parseName(String name) {
         return Optional.of(PATTERN.matcher(name))
@@ -35,7 +36,9 @@ public record ConflictName(long firstNumber, long lastNumber) {
                         + " have the writes of another copy of the cluster's directories than the later points";
     }
 
-    String formatName() {
-        return ClusterArchive.formatNumber(lastNumber) + "-from-" + ClusterArchive.formatNumber(firstNumber);
+    /** Nothing else shows a conflict, so it has two objects. */
+    List<String> formatNames() {
+        String name = ClusterArchive.formatNumber(lastNumber) + "-from-" + ClusterArchive.formatNumber(firstNumber);
+        return List.of(name, name + ".copy");
     }
 }

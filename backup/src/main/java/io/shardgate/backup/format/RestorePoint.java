@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param regressionNumber the number of the last point in which a shard's {@code firstSequence} decreased, or 0
  * @param retention the newest that any coordinator has used for this archive; absent in a point of release 0.3.0
  * @param differences all that the archive's coordinators have learned of. One that an earlier point lacks makes that point suspect
+ * @param directoryBirthTimes identify data directories of the members that have written this run of the backup
  * @param groups lets another coordinator continue the backup; a restore does not use it
  */
 public record RestorePoint(
@@ -32,7 +33,8 @@ public record RestorePoint(
         @Tag(5) List<ArchivedLog> groups,
         @Tag(6) long regressionNumber,
         @Tag(20) @Nullable RetentionRule retention,
-        @Tag(640) List<StoreDifference> differences) {
+        @Tag(640) List<StoreDifference> differences,
+        @Tag(value = 880, level = 5) List<Long> directoryBirthTimes) {
 
     public RestorePoint(
             long backupId,
@@ -41,7 +43,7 @@ public record RestorePoint(
             List<ShardChain> shards,
             List<ArchivedLog> groups,
             long regressionNumber) {
-        this(backupId, formatLevel, pools, shards, groups, regressionNumber, null, List.of());
+        this(backupId, formatLevel, pools, shards, groups, regressionNumber, null, List.of(), List.of());
     }
 
     /** The settings of one version that decide which points expire. */

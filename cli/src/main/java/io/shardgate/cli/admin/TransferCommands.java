@@ -90,6 +90,11 @@ public final class TransferCommands {
         @Option(names = "--follow", description = "Also copy a server's changes, until it is set to refuse writes.")
         private boolean isFollowing;
 
+        @Option(
+                names = "--allow-temporary-fence",
+                description = "With --follow: succeed although a restart or a failover can let the source accept writes again.")
+        private boolean allowsTemporaryFence;
+
         @Option(names = "--delete-missing", description = "Delete every key of the cluster that the server lacks.")
         private boolean deletesMissing;
 
@@ -107,12 +112,14 @@ public final class TransferCommands {
             boolean isServer = Endpoint.isUrl(source);
             if (isComparing && (isFollowing || deletesMissing)) {
                 throw new CliException("--compare excludes --follow and --delete-missing");
+            } else if (allowsTemporaryFence && !isFollowing) {
+                throw new CliException("--allow-temporary-fence needs --follow");
             } else if (!isServer && (isFollowing || deletesMissing || sourceCaFile != null)) {
                 throw new CliException("--follow, --delete-missing and --source-tls-ca need a redis:// source");
             }
             Endpoint cluster = options.createEndpoint();
             try (Import run = new Import(
-                    cluster, new Import.Mode(isComparing, isFollowing, deletesMissing, options.isRestarting))) {
+                    cluster, new Import.Mode(isComparing, isFollowing, allowsTemporaryFence, deletesMissing, options.isRestarting))) {
                 TransferReport.Counts counts =
                         isServer ? run.importServer(parseSource(cluster.timeout())) : run.importFile(source);
                 return isComparing

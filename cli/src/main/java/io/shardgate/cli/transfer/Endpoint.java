@@ -29,6 +29,18 @@ public record Endpoint(String role, ClientSettings settings, int database, Durat
         this(role, settings, database, timeout, new ServerIdentity());
     }
 
+    /** Returns the server at {@code address}, with this one's credentials and TLS. */
+    Endpoint createReplicaEndpoint(String address) {
+        return new Endpoint(
+                "replica",
+                new ClientSettings(List.of(address))
+                        .setUser(settings.getUser())
+                        .setPassword(settings.getPassword())
+                        .setSslContext(settings.getSslContext()),
+                0,
+                timeout);
+    }
+
     public static boolean isUrl(String text) {
         return text.matches("(?s)(redis|valkey)s?://.*");
     }

@@ -14,10 +14,11 @@ public final class Import implements AutoCloseable {
      *
      * @param isComparing nothing is written, and each difference is a problem
      * @param isFollowing the source's changes are copied until it is fenced
+     * @param allowsTemporaryFence a fence that a restart or a failover can end is no failure
      * @param deletesMissing the cluster's keys that the source lacks are deleted
      * @param isRestarting the progress of an interrupted run is ignored
      */
-    public record Mode(boolean isComparing, boolean isFollowing, boolean deletesMissing, boolean isRestarting) {}
+    public record Mode(boolean isComparing, boolean isFollowing, boolean allowsTemporaryFence, boolean deletesMissing, boolean isRestarting) {}
 
     private final Endpoint cluster;
     private final Mode mode;
@@ -98,11 +99,13 @@ public final class Import implements AutoCloseable {
         }
         try (ClusterSink<KeyWriter> sink = createWritingSink()) {
             if (mode.isFollowing()) {
+                PermanentFence permanentFence = new PermanentFence(server, connection, mode.allowsTemporaryFence());
+                permanentFence.checkServers();
                 SourceFence fence = new SourceFence(connection);
                 try (ChangeTracker tracker = new ChangeTracker(server)) {
                     copyKeys(new FollowedSource(source, fence, tracker, sink), sink);
                 }
-                TransferReport.printNotice(fence.saveFence());
+                TransferReport.printNotice(permanentFence.fenceServers());
             } else {
                 copyKeys(source, sink);
             }

@@ -7,7 +7,6 @@ import io.shardgate.protocol.RespReplyParser.ErrorReply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 
@@ -22,7 +21,6 @@ final class SourceFence {
     private static final Set<String> SCRIPT_CATEGORIES = Set.of("@all", "@slow", "@scripting");
 
     private final ServerConnection connection;
-    private final String runId;
 
     /** Before Redis 7.0, {@link #FENCE_COMMAND} does not apply to scripts. */
     private final boolean exemptsScripts;
@@ -30,15 +28,7 @@ final class SourceFence {
     /** Throws a CliException if the server cannot be fenced. */
     SourceFence(ServerConnection connection) throws IOException {
         this.connection = connection;
-        Map<String, String> info = connection.readInfo("default");
-        runId = info.getOrDefault("run_id", "");
-        exemptsScripts = info.getOrDefault("redis_version", "0.").matches("[0-6]\\..*");
-        if (ServerIdentity.isReplica(info)) {
-            throw new CliException("--follow needs a primary, because a replica may lack its last writes");
-        } else if (runId.isEmpty()) {
-            throw new CliException(
-                    "--follow needs the source's run_id, to verify that its connections reach one server");
-        }
+        exemptsScripts = connection.readInfo("default").getOrDefault("redis_version", "0.").matches("[0-6]\\..*");
         boolean _ = isFenced();
     }
 
@@ -66,24 +56,30 @@ final class SourceFence {
         return userNames.isEmpty();
     }
 
-    /** Writes the fence to the server's files, so that it outlasts a restart. Returns the operator's last steps. */
-    String saveFence() throws IOException {
+    /** Sets the fence of a replica, which keeps applying its primary's writes. */
+    void setFence() throws IOException {
+        Object reply = connection.executeCommand("CONFIG", "SET", "min-replicas-to-write", FENCE_REPLICA_COUNT);
+        // The first call may only deny the scripts.
+        boolean _ = completeFence();
+        if (!completeFence()) {
+            throw new CliException(FENCE_COMMAND + " has had no effect"
+                    + (reply instanceof ErrorReply error ? ": " + error.message() : ""));
+        }
+    }
+
+    /** Writes the server's settings to its files, so that they outlast a restart. Returns the failures. */
+    List<String> saveSettings() throws IOException {
         List<String> failures = new ArrayList<>();
         boolean hasAclFile = exemptsScripts && !readTextSetting("aclfile").isEmpty();
         if (connection.executeCommand("CONFIG", "REWRITE") instanceof ErrorReply error) {
-            failures.add("it cannot save its settings (" + error.message() + "); put min-replicas-to-write"
-                    + (exemptsScripts && !hasAclFile ? " and -@scripting for each user" : "")
-                    + " in its start options");
+            failures.add("cannot save its settings (" + error.message() + "), so its start options need "
+                    + "min-replicas-to-write"
+                    + (exemptsScripts && !hasAclFile ? " and -@scripting for each user" : ""));
         }
         if (hasAclFile && connection.executeCommand("ACL", "SAVE") instanceof ErrorReply error) {
-            failures.add(
-                    "it cannot save its users (" + error.message() + "); put -@scripting for each in its ACL file");
+            failures.add("cannot save its users (" + error.message() + "), so its ACL file needs -@scripting for each");
         }
-        return (failures.isEmpty()
-                        ? "The source refuses writes, and CONFIG REWRITE has saved that setting"
-                        : "The source refuses writes only until it restarts, because "
-                                + String.join(". Also, ", failures))
-                + ". After the switch, check that it is still the primary, with run_id:" + runId;
+        return failures;
     }
 
     /** Returns whether the operator has run {@link #FENCE_COMMAND}. Throws a CliException if the server still accepts writes. */

@@ -97,6 +97,7 @@ public final class BackupManager {
             case CutReply reply -> {
                 areSettingsConfirmed = true;
                 if (activity != null) {
+                    activity.catalog.recordDirectory(reply.directoryBirthTimeNanos());
                     activity.context.handleReply(reply.requestId(), reply);
                 }
             }

@@ -1,5 +1,10 @@
 package io.shardgate.coordinator.backup;
 
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.stream.Stream;
+import io.shardgate.backup.SuspectPoints;
+import io.shardgate.core.codec.FormatLevels;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.Retention;
@@ -32,7 +37,7 @@ final class PointCatalog {
     private static final long MAX_EXPIRY_INTERVAL_MILLIS = 600_000;
     private static final long CONFLICT_POLL_INTERVAL_MILLIS = 30_000;
 
-    private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint) {}
+    private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint, List<StoreDifference> differences) {}
 
     private final BackupContext context;
     private final Runnable changeListener;
@@ -40,6 +45,10 @@ final class PointCatalog {
     /** The known points with the last number, and the later ones whose writes may have taken effect. */
     private final Set<PointName> recentNames = new HashSet<>();
 
+    /** Those of the members that have answered under these settings. */
+    private final Set<Long> directoryBirthTimes = new LinkedHashSet<>();
+
+    private List<StoreDifference> knownDifferences = List.of();
     private @Nullable RestorePoint lastPoint;
     private @Nullable PointName lastName;
     private long earliestMillis;
@@ -67,6 +76,7 @@ final class PointCatalog {
                 PointCatalog::readListing,
                 listing -> {
                     lastPoint = listing.lastPoint();
+                    knownDifferences = listing.differences();
                     listing.names().forEach(this::recordName);
                     if (findContinuedPoint().isPresent() && latestMillis > 0) {
                         progressMillis = context.getMillis()
@@ -95,14 +105,24 @@ final class PointCatalog {
             return "point=" + context.lastPointName
                     + " is of another run of the backup, and some group or shard has no serving primary";
         }
-        return findContinuedPoint()
-                        .or(() -> newerPoint)
-                        .filter(cut::lacksWritesOf)
-                        .isEmpty()
-                ? ""
-                : "point=" + context.lastPointName + " has writes that this cluster has never had, so a copy of its"
-                        + " directories has run, or they were copied back. In a copy, run 'backup stop'. In the"
-                        + " original, stop any copy, and run 'backup stop' and 'backup start'";
+        Optional<RestorePoint> previous = findContinuedPoint().or(() -> newerPoint);
+        if (previous.filter(cut::lacksWritesOf).isPresent()) {
+            return "point=" + context.lastPointName + " has writes that this cluster has never had, so a copy of its"
+                    + " directories has run, or they were copied back. In a copy, run 'backup stop'. In the"
+                    + " original, stop any copy, and run 'backup stop' and 'backup start'";
+        } else if (previous.filter(this::isOfOtherDirectories).isPresent()) {
+            return "point=" + context.lastPointName + " is from other data directories than those of the members that"
+                    + " answer, so this cluster may be a copy. In a copy, run 'backup stop'. In the original, or if the"
+                    + " cluster has moved for good, run 'backup stop' and 'backup start'";
+        }
+        return "";
+    }
+
+    /** {@code birthTimeNanos} is that of a member's data directory, or 0. */
+    void recordDirectory(long birthTimeNanos) {
+        if (birthTimeNanos != 0) {
+            directoryBirthTimes.add(birthTimeNanos);
+        }
     }
 
     /**
@@ -128,7 +148,25 @@ final class PointCatalog {
     }
 
     List<StoreDifference> listKnownDifferences() {
-        return lastPoint == null ? List.of() : lastPoint.differences();
+        return knownDifferences;
+    }
+
+    private boolean isOfOtherDirectories(RestorePoint point) {
+        return !point.directoryBirthTimes().isEmpty()
+                && Collections.disjoint(directoryBirthTimes, point.directoryBirthTimes());
+    }
+
+    /** Keeps the directories of absent members, up to a bound. */
+    private List<Long> listDirectoryBirthTimes() {
+        if (context.coordinator.writer.getFormatLevel() < FormatLevels.ARCHIVED_DIRECTORIES) {
+            return List.of();
+        }
+        return Stream.concat(
+                        directoryBirthTimes.stream(),
+                        findContinuedPoint().stream().flatMap(point -> point.directoryBirthTimes().stream()))
+                .distinct()
+                .limit(directoryBirthTimes.size() + 3L * context.state.getGroups().size())
+                .toList();
     }
 
     /** Returns the last point if it has another backupId, and a settings version from after this backup's start. */
@@ -158,7 +196,8 @@ final class PointCatalog {
                         .toList(),
                 lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber(),
                 getRetentionRule(),
-                cut.mergeDifferences(listKnownDifferences()));
+                cut.mergeDifferences(knownDifferences),
+                listDirectoryBirthTimes());
         boolean isStarting = lastPoint != null
                 && findContinuedPoint().isEmpty()
                 && findPointOfNewerBackup().isEmpty();
@@ -172,7 +211,7 @@ final class PointCatalog {
                             WriterConflicts.resolveConflicts(archive, requireNonNull(previous), cut::lacksWritesOf);
                         }
                         archive.writePoint(name, point);
-                        archive.recordLastPoint(name);
+                        archive.recordLastPoint(name, point.differences());
                     }
                     return isContinuous;
                 },
@@ -183,6 +222,7 @@ final class PointCatalog {
                         return;
                     }
                     lastPoint = point;
+                    knownDifferences = point.differences();
                     conflictProblem = isStarting ? "" : conflictProblem;
                     recordName(name);
                     if (name.isConsistent()) {
@@ -239,11 +279,13 @@ final class PointCatalog {
             // Release 0.3.0 wrote the marker without it.
             archive.createDirectory();
         }
+        List<StoreDifference> differences = List.of();
         try {
-            return new Listing(names, names.isEmpty() ? null : archive.readPoint(names.getLast()));
+            differences = SuspectPoints.readKnownDifferences(archive, names);
+            return new Listing(names, names.isEmpty() ? null : archive.readPoint(names.getLast()), differences);
         } catch (DamagedArchiveException e) {
             LOGGER.warn("the backup continues from new checkpoints: {}", e.getMessage());
-            return new Listing(names, null);
+            return new Listing(names, null, differences);
         }
     }
 

@@ -24,6 +24,9 @@ public interface Disk {
      */
     default void setFormatLevelSource(IntSupplier source) {}
 
+    /** Returns when the data directory was created, which no copy of its files keeps; or 0 if that is unknown. Does not block. */
+    long getDirectoryBirthTimeNanos();
+
     /** Returns the encoding of the values in all stores. Does not block. */
     RowCodec getRowCodec();
 

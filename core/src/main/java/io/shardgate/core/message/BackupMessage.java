@@ -33,6 +33,7 @@ public sealed interface BackupMessage extends Message {
      * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has a majority of them
      * @param maxTimeMillis an upper bound of it, or 0
      * @param disputedTimeMillis the latest of the clocks of a primary without such a majority, or 0
+     * @param directoryBirthTimeNanos that of the member's data directory, or 0 if it is unknown
      */
     @Tag(value = 483, level = 4)
     record CutReply(
@@ -43,7 +44,8 @@ public sealed interface BackupMessage extends Message {
             @Tag(5) boolean isSwitching,
             @Tag(20) long minTimeMillis,
             @Tag(21) long maxTimeMillis,
-            @Tag(660) long disputedTimeMillis)
+            @Tag(660) long disputedTimeMillis,
+            @Tag(880) long directoryBirthTimeNanos)
             implements BackupMessage {}
 
     /**

@@ -1,5 +1,8 @@
 package io.shardgate.disk.file;
 
+import java.nio.file.Files;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.concurrent.TimeUnit;
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -45,6 +48,14 @@ public final class DataDirectory implements AutoCloseable {
 
     public Path getRoot() {
         return root;
+    }
+
+    /** Returns 0 if the file system has no birth times, for which the JDK substitutes the modification time. */
+    public long readBirthTimeNanos() throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(root, BasicFileAttributes.class);
+        return attributes.creationTime().equals(attributes.lastModifiedTime())
+                ? 0
+                : attributes.creationTime().to(TimeUnit.NANOSECONDS);
     }
 
     public Path getLiveDirectory() {

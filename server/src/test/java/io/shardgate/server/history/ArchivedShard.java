@@ -136,7 +136,8 @@ final class ArchivedShard implements RecordReader {
                         List.of(),
                         0,
                         retention,
-                        differences));
+                        differences,
+                        List.of()));
         return name;
     }
 

@@ -35,6 +35,7 @@ public abstract class DiskHost extends Host {
     long sendDelayNanos;
     long sentCheckpointBytes;
     long storePaddingBytes;
+    long directoryBirthTimeNanos;
     boolean isCorrupt;
     IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;
@@ -50,6 +51,7 @@ public abstract class DiskHost extends Host {
         super(network, nodeId);
         this.diskSettings = diskSettings;
         this.diskObservers = diskObservers;
+        this.directoryBirthTimeNanos = (long) nodeId.hashCode() << 32;
     }
 
     /** Makes the first store of each shard, by its ID, start with rows, as if an earlier release had written them. */
@@ -70,6 +72,12 @@ public abstract class DiskHost extends Host {
         killProcess();
         recordsOfFormerPaths.add(Map.copyOf(continuityRecordsByDiskId));
         continuityRecordsByDiskId.clear();
+    }
+
+    /** Stops the process. The next one finds its files in a directory that was created later, as after {@code cp -a}. */
+    public final void recreateDataDirectory() {
+        killProcess();
+        directoryBirthTimeNanos++;
     }
 
     private void clearRecords() {

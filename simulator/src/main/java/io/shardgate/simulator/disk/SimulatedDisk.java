@@ -58,6 +58,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public long getDirectoryBirthTimeNanos() {
+        return host.directoryBirthTimeNanos;
+    }
+
+    @Override
     public VolumeSpace getVolumeSpace() {
         if (measuredSpace == null || process.getNanoTime() - measuredNanos >= 50 * Durations.MILLISECOND) {
             long unflushedBytes = 0;

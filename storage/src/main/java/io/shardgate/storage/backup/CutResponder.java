@@ -90,7 +90,8 @@ final class CutResponder {
                 isSwitching,
                 minTimeMillis,
                 maxTimeMillis,
-                disputedTimeMillis);
+                disputedTimeMillis,
+                context.disk().getDirectoryBirthTimeNanos());
     }
 
     private void releaseCommits() {
