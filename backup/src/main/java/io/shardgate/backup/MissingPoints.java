@@ -29,6 +29,15 @@ public final class MissingPoints {
         }
     }
 
+    /** Returns the record of the newest point, unless it is absent or damaged. */
+    public static Optional<LastPoint> findIntactRecord(ClusterArchive archive) throws IOException {
+        try {
+            return archive.findRecordedLastPoint();
+        } catch (DamagedArchiveException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Returns the gaps in and after {@code names} that may have had a later point than {@code selected} at or before {@code time}. */
     public static List<String> listGapsAfter(
             ClusterArchive archive, List<PointName> names, PointName selected, Instant time) throws IOException {

@@ -1,5 +1,8 @@
 package io.shardgate.backup;
 
+import java.util.TreeSet;
+import io.shardgate.protocol.ShardIds;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
@@ -23,6 +26,7 @@ public final class Retention {
     /** A longer interval between two points counts as this many intervals, so that no outage or clock step expires the archive. */
     private static final int MAX_COUNTED_INTERVAL_COUNT = 30;
 
+    private static final int MIN_AGE_INTERVAL_COUNT = 30;
     private static final long MAX_CHECKPOINT_AGE_MILLIS = 24 * 3_600_000L;
 
     private Retention() {}
@@ -30,6 +34,11 @@ public final class Retention {
     /** Returns the age at which a checkpoint is replaced, even if its shard has had no write. */
     public static long computeMaxCheckpointAgeMillis(long retentionMillis) {
         return Math.min(MAX_CHECKPOINT_AGE_MILLIS, retentionMillis);
+    }
+
+    /** Returns the age below which a checkpoint is replaced only for an erasure, so that a small shard is not uploaded in every round. */
+    public static long computeMinCheckpointAgeMillis(long intervalMillis) {
+        return Math.min(MAX_CHECKPOINT_AGE_MILLIS, MIN_AGE_INTERVAL_COUNT * intervalMillis);
     }
 
     /** Returns the points that remain. The newest consistent one always does. */
@@ -57,6 +66,8 @@ public final class Retention {
             return names;
         }
         Map<Integer, Long> firstSequences = new TreeMap<>();
+        Set<Integer> rewoundShardIds = new TreeSet<>();
+        boolean hasConflict = !archive.listConflicts().isEmpty();
         Set<CheckpointName> replacedNames =
                 sampleCheckpoints(archive, names.subList(0, names.size() - keptNames.size()), rule);
         for (PointName name : keptNames) {
@@ -64,6 +75,9 @@ public final class Retention {
                 RestorePoint point = archive.readPoint(name);
                 RestorePoint.computeFirstSequences(point.shards())
                         .forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
+                point.shards().stream()
+                        .filter(chain -> hasConflict || !chain.lostRanges().stream().allMatch(SequenceRange::isRestart))
+                        .forEach(chain -> rewoundShardIds.add(chain.shardId()));
                 replacedNames.removeAll(listCheckpoints(archive, point));
             }
         }
@@ -72,6 +86,9 @@ public final class Retention {
         if (regressionNumber <= firstNumber) {
             for (Map.Entry<Integer, Long> shard : firstSequences.entrySet()) {
                 archive.deleteShardObjectsBefore(shard.getKey(), shard.getValue());
+                if (rewoundShardIds.contains(shard.getKey())) {
+                    deleteUndoneSplit(archive, shard.getKey(), shard.getValue());
+                }
             }
             for (CheckpointName name : replacedNames) {
                 if (firstSequences.getOrDefault(name.shardId(), -1L) == name.sequence()) {
@@ -83,6 +100,16 @@ public final class Retention {
             archive.recordExpiration(firstNumber);
         }
         return keptNames;
+    }
+
+    /** No point names the descendants of a split that a forced recovery has undone. A later split begins after {@code firstSequence}. */
+    private static void deleteUndoneSplit(ClusterArchive archive, int shardId, long firstSequence) throws IOException {
+        for (int childId : ShardIds.listChildIds(shardId)) {
+            if (!archive.listSegments(childId, 0).isEmpty()) {
+                deleteUndoneSplit(archive, childId, firstSequence);
+            }
+            archive.deleteShardObjectsBefore(childId, firstSequence);
+        }
     }
 
     /**

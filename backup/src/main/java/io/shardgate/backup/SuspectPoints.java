@@ -47,7 +47,7 @@ public final class SuspectPoints {
      */
     public static List<StoreDifference> readKnownDifferences(ClusterArchive archive, List<PointName> names)
             throws IOException {
-        Optional<LastPoint> recorded = findIntactRecord(archive);
+        Optional<LastPoint> recorded = MissingPoints.findIntactRecord(archive);
         // A change of coordinator can use a number twice.
         if (recorded.isPresent()
                 && (names.isEmpty()
@@ -83,14 +83,6 @@ public final class SuspectPoints {
             }
         }
         return reasons;
-    }
-
-    private static Optional<LastPoint> findIntactRecord(ClusterArchive archive) throws IOException {
-        try {
-            return archive.findRecordedLastPoint();
-        } catch (DamagedArchiveException _) {
-            return Optional.empty();
-        }
     }
 
     static String describeDifference(int shardId, PointName name) {

@@ -234,6 +234,25 @@ class ArchiveIntegrityTest {
         assertThat(listProblems()).isEmpty();
     }
 
+    @Test
+    void objectsOfASplitThatAForcedRecoveryHasUndoneExpire() throws IOException {
+        int childId = ShardIds.getChildId(0, 1);
+        int grandchildId = ShardIds.getChildId(childId, 0);
+        writeSegment(childId, 3, 4);
+        writeSegment(grandchildId, 5, 6);
+        SegmentName ofRepeatedSplit = writeSegment(childId, 101, 102);
+        ShardChain recovered = new ShardChain(
+                0, 100, 100, List.of(new SequenceRange(2, 2, 99)), writeChain(100, 100).checkpoint(), 0);
+        for (int index = 0; index < 4; index++) {
+            writePoint(recovered);
+        }
+
+        assertThat(Retention.deleteExpiredObjects(archive, SETTINGS)).hasSize(2);
+
+        assertThat(archive.listSegments(childId, 0)).containsExactly(ofRepeatedSplit);
+        assertThat(archive.listSegments(grandchildId, 0)).isEmpty();
+    }
+
     private void setLinkTarget(Path target) {
         try {
             Files.deleteIfExists(link);

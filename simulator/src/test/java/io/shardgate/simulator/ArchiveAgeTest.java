@@ -1,5 +1,9 @@
 package io.shardgate.simulator;
 
+import java.time.Duration;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.core.message.BackupMessage.UploadRequest;
+import io.shardgate.core.message.BackupMessage.UploadReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ArchiveVerifier;
@@ -20,6 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchiveAgeTest {
     private static final long RETENTION_MILLIS = 24_000;
 
+    /** Does not compress, so the size of an object shows it. */
+    private static final String PHOTO = new Random(1)
+            .ints(20_000, '!', '~')
+            .mapToObj(Character::toString)
+            .collect(Collectors.joining());
+
     private final Scenario scenario = new Scenario(1, 1);
     private final SimulatedArchive store = scenario.cluster.getArchive();
     private final ClusterArchive archive =
@@ -29,16 +39,10 @@ class ArchiveAgeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void erasedValueLeavesTheArchiveWithTheRetention(boolean isSplit) {
-        String value = new Random(1)
-                .ints(20_000, '!', '~')
-                .mapToObj(Character::toString)
-                .collect(Collectors.joining());
-        assertThat(scenario.runCommand("SET", "{ann}:photo", value)).hasToString("OK");
+        assertThat(scenario.runCommand("SET", "{ann}:photo", PHOTO)).hasToString("OK");
         startBackup();
         scenario.runForMillis(2_000);
-        List<String> names = store.getObjects().keySet().stream()
-                .filter(name -> store.getObjects().get(name).length > value.length() / 2)
-                .toList();
+        List<String> names = listObjectsWithPhoto();
         assertThat(names).isNotEmpty();
         if (isSplit) {
             scenario.cluster.runCommand(new AdminCommand.SplitShard(0), AdminResult.class);
@@ -50,6 +54,43 @@ class ArchiveAgeTest {
         assertThat(store.getObjects().keySet())
                 .as("the objects with erased bytes after the retention and the next deletion")
                 .doesNotContainAnyElementsOf(names);
+    }
+
+    @Test
+    void erasedValueInASegmentThatSpansACheckpointLeavesWithTheRetention() {
+        Fault requestHold = scenario.network.holdMessages(Scenario.hasType(UploadRequest.class));
+        Fault replyHold = scenario.network.holdMessages(Scenario.hasType(UploadReply.class));
+        scenario.cluster.runCommand(
+                new AdminCommand.StartBackup(SimulatedArchive.URL, 4_000, RETENTION_MILLIS, 1_000_000),
+                AdminResult.Done.class);
+        scenario.runUntilSent(Scenario.hasType(UploadRequest.class));
+        assertThat(scenario.runCommand("SET", "{ann}:photo", PHOTO)).hasToString("OK");
+        assertThat(scenario.runCommand("ERASETAG", "ann")).hasToString("1");
+        scenario.runForMillis(2_000);
+        requestHold.endFault();
+        scenario.runUntil(() -> store.getObjects().keySet().stream().anyMatch(name -> name.endsWith("-index")));
+        assertThat(scenario.runCommand("SET", "{bob}:gold", "1")).hasToString("OK");
+        replyHold.endFault();
+        scenario.runForMillis(1_000);
+        assertThat(listObjectsWithPhoto()).singleElement().asString().contains("segments");
+
+        scenario.runForMillis(RETENTION_MILLIS * 3 / 2 + 9_000);
+
+        assertThat(listObjectsWithPhoto()).isEmpty();
+    }
+
+    @Test
+    void idleShardIsCopiedDailyAtALongInterval() {
+        AdminCommand start = new AdminCommand.StartBackup(
+                SimulatedArchive.URL, Duration.ofHours(2).toMillis(), Duration.ofDays(7).toMillis(), 1_000_000);
+        scenario.cluster.runCommand(start, AdminResult.Done.class);
+        scenario.runForMillis(2_000);
+        scenario.cluster.getHosts().forEach(host -> host.setClockOffsetMillis(Duration.ofHours(25).toMillis()));
+
+        scenario.cluster.runCommand(start, AdminResult.Done.class);
+        scenario.runForMillis(2_000);
+
+        assertThat(store.getObjects().keySet()).filteredOn(name -> name.endsWith("-index")).hasSize(2);
     }
 
     @Test
@@ -81,6 +122,12 @@ class ArchiveAgeTest {
                 .filteredOn(name -> name.endsWith("-index"))
                 .hasSizeBetween(1, 3);
         assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems()).isEmpty();
+    }
+
+    private List<String> listObjectsWithPhoto() {
+        return store.getObjects().keySet().stream()
+                .filter(name -> store.getObjects().get(name).length > PHOTO.length() / 2)
+                .toList();
     }
 
     private void startBackup() {

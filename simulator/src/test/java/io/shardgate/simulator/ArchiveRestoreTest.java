@@ -95,6 +95,22 @@ class ArchiveRestoreTest {
     }
 
     @Test
+    void restoreThatHasLostItsCoordinatorsNamesTheNextStep() {
+        startTarget(2, 2);
+        target.network.dropMessages(Scenario.hasType(DownloadReply.class));
+        target.cluster.getAdmin().sendCommand(command, SECOND, _ -> {});
+        target.runUntilSent(Scenario.hasType(DownloadReply.class));
+        target.runForMillis(5_000);
+        target.cluster.getCoordinators().forEach(Host::killProcess);
+        target.cluster.getMetadata().restoreContents(Map.of());
+        target.cluster.getCoordinators().forEach(Host::startProcess);
+        target.runForMillis(20_000);
+
+        assertThat(target.cluster.runCommand(command, AdminResult.Failed.class).reason())
+                .contains("no group has a shard", "create the cluster again");
+    }
+
+    @Test
     void clockBehindTheArchiveReusesNoKeyVersionOfTheArchivedCluster() {
         startTarget(2, 2);
         long newestPointMillis =

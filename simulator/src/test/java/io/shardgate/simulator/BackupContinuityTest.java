@@ -145,6 +145,21 @@ class BackupContinuityTest {
     }
 
     @Test
+    void runningBackupDoesNotReuseTheNumbersOfDeletedPoints() throws IOException {
+        backup.waitForRestorePoint();
+        scenario.runForMillis(500);
+        String lastName = backup.archive.listPoints().getLast().formatName();
+        objects.keySet().removeIf(name -> name.endsWith(lastName));
+
+        backup.waitForRestorePoint();
+
+        assertThat(ArchiveVerifier.verifyArchive(backup.archive, _ -> {}).problems())
+                .singleElement()
+                .asString()
+                .contains("the points between");
+    }
+
+    @Test
     void repeatedStartWritesNoMarker() {
         objects.clear();
         assertThat(cluster.runCommand(

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /**
  * The name of a {@link RestorePoint}.
  *
- * @param number one above that of the point which this one continues. A change of coordinator can use a number twice
+ * @param number one above that of the point which this one continues, or of a later, deleted one. A change of coordinator can use a number twice
  * @param timeMillis the time of the cut
  */
 public record PointName(long number, long timeMillis, Kind kind) {

@@ -71,7 +71,7 @@ public record RestorePoint(
      *
      * @param checkpoint the rows at {@code firstSequence}; absent until they are uploaded
      * @param segmentBytes about the size of those writes
-     * @param erasureSequence the last write that has removed rows which must leave the archive too, or 0
+     * @param erasureSequence the end of the last segment with a write that has removed rows which must leave the archive too, or 0
      */
     public record ShardChain(
             @Tag(1) int shardId,

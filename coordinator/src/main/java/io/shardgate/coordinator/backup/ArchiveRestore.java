@@ -118,6 +118,9 @@ public final class ArchiveRestore {
             }
             state.restore.saveRecord(restore.withRequest(command.source(), requestId));
             return awaitRestore();
+        } else if (hasOnlyEmptyGroups()) {
+            throw new AdminCommandException("no group has a shard; see 'status'. If the coordinators have lost their"
+                    + " disks before this restore had ended, stop every process, empty the data directories, and create the cluster again");
         } else if (context.coordinator.writer.getFormatLevel() < requiredLevel) {
             throw new AdminCommandException("this restore needs formatLevel=" + requiredLevel
                     + " on every process; run 'cluster upgrade' first");
@@ -136,6 +139,14 @@ public final class ArchiveRestore {
                         .findFirst()
                         .map(group -> "; groupId=" + group.id + ": " + group.describeProblem())
                         .orElse(""));
+    }
+
+    /** Members learn their restored shards only with their first term, so rebuilt metadata does not find them. */
+    private boolean hasOnlyEmptyGroups() {
+        return state.isInitialized()
+                && !state.getGroups().isEmpty()
+                && state.getGroups().values().stream()
+                        .allMatch(group -> group.isLive() && group.getShardIds().isEmpty());
     }
 
     private AdminResult awaitRestore() throws AdminCommandException {

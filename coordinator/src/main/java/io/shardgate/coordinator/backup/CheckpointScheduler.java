@@ -29,9 +29,6 @@ final class CheckpointScheduler {
     /** The uploads for the erasures of one shard take at most this fraction of the time, like the purges of its store. */
     private static final int ERASURE_DUTY_DIVISOR = 10;
 
-    /** Keeps a small, busy shard from being uploaded in every round. */
-    private static final int MIN_AGE_INTERVAL_COUNT = 30;
-
     private final BackupContext context;
     private final ShardChains chains;
     private final Runnable completionListener;
@@ -126,7 +123,7 @@ final class CheckpointScheduler {
         if (chain.erasureSequence() > chain.firstSequence() && ageMillis >= ERASURE_DUTY_DIVISOR * uploadMillis) {
             return true;
         }
-        boolean hasMinAge = ageMillis > MIN_AGE_INTERVAL_COUNT * context.settings.intervalMillis();
+        boolean hasMinAge = ageMillis > Retention.computeMinCheckpointAgeMillis(context.settings.intervalMillis());
         boolean hasMaxAge = ageMillis > Retention.computeMaxCheckpointAgeMillis(context.settings.retentionMillis());
         // A bucket's lifecycle rule deletes by age, also the checkpoint of a shard without writes.
         return chain.sequence() > chain.firstSequence()

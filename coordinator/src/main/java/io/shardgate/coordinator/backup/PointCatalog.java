@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.backup;
 
+import io.shardgate.backup.MissingPoints;
+import io.shardgate.backup.format.LastPoint;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.stream.Stream;
@@ -37,7 +39,7 @@ final class PointCatalog {
     private static final long MAX_EXPIRY_INTERVAL_MILLIS = 600_000;
     private static final long CONFLICT_POLL_INTERVAL_MILLIS = 30_000;
 
-    private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint, List<StoreDifference> differences) {}
+    private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint, List<StoreDifference> differences, long recordedNumber) {}
 
     private final BackupContext context;
     private final Runnable changeListener;
@@ -51,6 +53,10 @@ final class PointCatalog {
     private List<StoreDifference> knownDifferences = List.of();
     private @Nullable RestorePoint lastPoint;
     private @Nullable PointName lastName;
+
+    /** That of the newest point at the load, even if it was deleted. Using it again would hide the deletion. */
+    private long recordedNumber;
+
     private long earliestMillis;
     private long latestMillis;
     private boolean hasOwnRestorePoint;
@@ -77,6 +83,7 @@ final class PointCatalog {
                 listing -> {
                     lastPoint = listing.lastPoint();
                     knownDifferences = listing.differences();
+                    recordedNumber = listing.recordedNumber();
                     listing.names().forEach(this::recordName);
                     if (findContinuedPoint().isPresent() && latestMillis > 0) {
                         progressMillis = context.getMillis()
@@ -185,7 +192,7 @@ final class PointCatalog {
             Consumer<String> failureCallback) {
         PointName previous = lastName;
         PointName name =
-                new PointName(previous == null ? 1 : previous.number() + 1, Math.max(1, cut.timeMillis()), kind);
+                new PointName(Math.max(recordedNumber, previous == null ? 0 : previous.number()) + 1, Math.max(1, cut.timeMillis()), kind);
         RestorePoint point = new RestorePoint(
                 context.settings.backupId(),
                 context.coordinator.writer.getFormatLevel(),
@@ -274,6 +281,7 @@ final class PointCatalog {
 
     /** A damaged last point must not stop the backup, which then continues from new checkpoints. */
     private static Listing readListing(ClusterArchive archive) throws IOException {
+        long recordedNumber = MissingPoints.findIntactRecord(archive).map(LastPoint::getNumber).orElse(0L);
         List<PointName> names = archive.listPoints();
         if (names.isEmpty()) {
             // Release 0.3.0 wrote the marker without it.
@@ -282,10 +290,10 @@ final class PointCatalog {
         List<StoreDifference> differences = List.of();
         try {
             differences = SuspectPoints.readKnownDifferences(archive, names);
-            return new Listing(names, names.isEmpty() ? null : archive.readPoint(names.getLast()), differences);
+            return new Listing(names, names.isEmpty() ? null : archive.readPoint(names.getLast()), differences, recordedNumber);
         } catch (DamagedArchiveException e) {
             LOGGER.warn("the backup continues from new checkpoints: {}", e.getMessage());
-            return new Listing(names, null, differences);
+            return new Listing(names, null, differences, recordedNumber);
         }
     }
 

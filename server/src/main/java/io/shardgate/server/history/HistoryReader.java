@@ -1,5 +1,8 @@
 package io.shardgate.server.history;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.WriteFeed;
@@ -55,6 +58,9 @@ public final class HistoryReader {
     private @Nullable FeedPosition skippedPosition;
 
     private DeliveredHomes deliveredHomes = new DeliveredHomes();
+
+    /** For a point whose read has failed, the shards that have had their turn. */
+    private final Map<PointName, Set<Integer>> finishedShardIds = new HashMap<>();
 
     /** The point that is being read. */
     private @Nullable RestorePoint currentPoint;
@@ -283,7 +289,8 @@ public final class HistoryReader {
                 feed.readChain(name, chain);
             }
         }
-        new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null).deliverWrites();
+        new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null).deliverWrites(finishedShardIds.computeIfAbsent(name, _ -> new HashSet<>()));
+        finishedShardIds.clear();
         if (replayedPosition != null && replayedPosition.isInPoint(name)) {
             throw new DamagedArchiveException("the archive has no write at position=" + replayedPosition.formatText());
         }

@@ -43,9 +43,13 @@ final class PointMerger {
         this.shardOfKey = shardOfKey;
     }
 
-    void deliverWrites() throws IOException {
+    /** Skips and extends {@code finishedShardIds}, so that a repetition after a failure has the order of a single call. */
+    void deliverWrites(Set<Integer> finishedShardIds) throws IOException {
         for (Map.Entry<Integer, ChainCursor> shard : cursorsByShardId.entrySet()) {
-            reachTarget(new Target(shard.getKey(), shard.getValue(), Long.MAX_VALUE));
+            if (!finishedShardIds.contains(shard.getKey())) {
+                reachTarget(new Target(shard.getKey(), shard.getValue(), Long.MAX_VALUE));
+                finishedShardIds.add(shard.getKey());
+            }
         }
     }
 

@@ -43,6 +43,7 @@ public final class TagHistory implements HistoryReader.Listener {
     private final Consumer<DecodedWrite> laterWriteListener;
     private final List<SequenceRange> lostRanges = new ArrayList<>();
     private boolean hasLaterWrite;
+    private long lastLaterSequence;
     private @Nullable String laterGap;
     private List<String> laterConflicts = List.of();
 
@@ -100,6 +101,18 @@ public final class TagHistory implements HistoryReader.Listener {
                 .map(range -> "the shard has since lost its writes from sequence=" + range.first()
                         + ", and the state at time=" + time + " has those up to sequence=" + rows.getSequence()
                         + "; 'changes --tag' lists the trades among them");
+    }
+
+    /**
+     * Describes the first loss that a later write of the tag follows. That write may repair a half-done trade, which the archive
+     * lacks if the tag's part was lost before its upload.
+     */
+    public Optional<String> findPossibleRepair() {
+        return lostRanges.stream()
+                .filter(range -> range.last() < lastLaterSequence)
+                .findFirst()
+                .map(range -> "the shard has since lost its writes from sequence=" + range.first()
+                        + ", so a later write may be the repair of a trade that 'cluster check-trades' had listed");
     }
 
     /** Returns whether a forced recovery has undone the later write with {@code sequence}. The loss of a copy of the cluster may cover live writes. */
@@ -162,6 +175,7 @@ public final class TagHistory implements HistoryReader.Listener {
             if (!entryTime.isExact()) {
                 clockCheck.checkLaterWrite(entry);
             }
+            lastLaterSequence = entry.sequence();
             laterWriteListener.accept(write);
         }
     }

@@ -1,5 +1,6 @@
 package io.shardgate.server.history;
 
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.backup.backend.ObjectStores;
@@ -42,6 +43,7 @@ final class ArchivedShard implements RecordReader {
     private final CommandEngine engine = new CommandEngine(60_000);
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     final List<StoreDifference> differences = new ArrayList<>();
+    private final List<SequenceRange> lostRanges = new ArrayList<>();
     private long sequence;
     private long firstSequence;
     private long pointNumber;
@@ -92,6 +94,14 @@ final class ArchivedShard implements RecordReader {
         }
     }
 
+    /** A forced recovery loses writes that were never archived. */
+    SequenceRange loseWrites() throws IOException {
+        lostRanges.add(new SequenceRange(sequence + 1, sequence + 1, sequence + 99));
+        sequence += 100;
+        writeCheckpoint();
+        return lostRanges.getLast();
+    }
+
     /** Begins a chain at the present sequence, with one part for each row. */
     void writeCheckpoint() throws IOException {
         firstSequence = sequence;
@@ -125,7 +135,7 @@ final class ArchivedShard implements RecordReader {
     private PointName writePoint(long number, long timeMillis, PointName.Kind kind) throws IOException {
         pointNumber = number;
         PointName name = new PointName(number, timeMillis, kind);
-        ShardChain chain = new ShardChain(0, firstSequence, sequence, List.of(), new ArchivedCheckpoint(1, 0, 0), 0);
+        ShardChain chain = new ShardChain(0, firstSequence, sequence, List.copyOf(lostRanges), new ArchivedCheckpoint(1, 0, 0), 0);
         archive.writePoint(
                 name,
                 new RestorePoint(

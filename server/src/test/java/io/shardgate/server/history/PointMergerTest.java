@@ -77,31 +77,22 @@ class PointMergerTest {
         }
     }
 
-    /** With {@code hasOutages}, most points lack the last writes of some shards. */
-    private void writeArchive(long seed, boolean hasOutages) throws IOException {
+    private void createArchive() throws IOException {
         archive = ClusterArchive.createArchive(new ObjectStores(), "file://" + directory, CLUSTER_ID);
         writePoint();
+    }
+
+    /** With {@code hasOutages}, most points lack the last writes of some shards. */
+    private void writeArchive(long seed, boolean hasOutages) throws IOException {
+        createArchive();
         Random random = new Random(seed);
         List<WriteId> unresolvedHomes = new ArrayList<>();
         for (int stepCount = 1; homesByParticipant.size() < TRADE_COUNT; stepCount++) {
             int shardId = random.nextInt(SHARD_COUNT);
             if (unresolvedHomes.isEmpty() || random.nextBoolean()) {
-                WriteId home = new WriteId(shardId, sequences[shardId] + 1);
-                byte[] decision = new CommitDecision(
-                                findKey(shardId), List.of(new CommitDecision.Participant(findKey(0), 1)))
-                        .encodeValue();
-                unresolvedHomes.add(logWrite(
-                        shardId,
-                        new RowChange(
-                                RowChange.Kind.PUT,
-                                TransactionRows.createDecisionKey(0, encodeAttemptId(home)),
-                                decision)));
+                unresolvedHomes.add(logHome(shardId));
             } else {
-                WriteId home = unresolvedHomes.remove(random.nextInt(unresolvedHomes.size()));
-                byte[] intentKey = TransactionRows.createIntentKey(0, encodeAttemptId(home));
-                homesByParticipant.put(
-                        logWrite(shardId, new RowChange(RowChange.Kind.DELETE, intentKey, findKey(home.shardId()))),
-                        home);
+                logParticipant(shardId, unresolvedHomes.remove(random.nextInt(unresolvedHomes.size())));
             }
             if (stepCount % 25 == 0) {
                 writePoint();
@@ -135,6 +126,27 @@ class PointMergerTest {
     @CsvSource({"1, false", "1, true", "2, true", "3, true", "4, true"})
     void readerThatResumesOrFailsAnywhereHasTheSameLines(long seed, boolean hasOutages) throws IOException {
         writeArchive(seed, hasOutages);
+        assertSameLinesAfterEachInterruption();
+    }
+
+    /** Shards 0 and 1 wait for shard 2, whose own turn then releases them. */
+    @Test
+    void repeatedReadOfAPointGivesAWaitingShardNoSecondTurn() throws IOException {
+        createArchive();
+        WriteId earlierHome = logHome(2);
+        writePoint();
+        logParticipant(1, earlierHome);
+        logParticipant(0, logHome(1));
+        logParticipant(2, logHome(1));
+        logHome(3);
+        System.arraycopy(sequences, 0, archivedSequences, 0, SHARD_COUNT);
+        writePoint(PointName.Kind.INCONSISTENT);
+        writePoint();
+
+        assertSameLinesAfterEachInterruption();
+    }
+
+    private void assertSameLinesAfterEachInterruption() throws IOException {
         List<FeedPosition> positions = readAll();
         for (int index = 0; index < positions.size(); index++) {
             assertThat(resumeAfter(positions.get(index))).isEqualTo(positions.subList(index + 1, positions.size()));
@@ -234,6 +246,20 @@ class PointMergerTest {
         requireNonNull(HistoryReader.resumeAfterWrite(archive, archive.listPoints(), parsed, null, list))
                 .readNewPoints();
         return list.positions;
+    }
+
+    private WriteId logHome(int shardId) throws IOException {
+        byte[] attemptId = encodeAttemptId(new WriteId(shardId, sequences[shardId] + 1));
+        byte[] decision = new CommitDecision(findKey(shardId), List.of(new CommitDecision.Participant(findKey(0), 1)))
+                .encodeValue();
+        return logWrite(
+                shardId, new RowChange(RowChange.Kind.PUT, TransactionRows.createDecisionKey(0, attemptId), decision));
+    }
+
+    private void logParticipant(int shardId, WriteId home) throws IOException {
+        byte[] intentKey = TransactionRows.createIntentKey(0, encodeAttemptId(home));
+        homesByParticipant.put(
+                logWrite(shardId, new RowChange(RowChange.Kind.DELETE, intentKey, findKey(home.shardId()))), home);
     }
 
     private WriteId logWrite(int shardId, RowChange change) throws IOException {

@@ -149,6 +149,20 @@ class TagHistoryTest {
     }
 
     @Test
+    void writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade() throws IOException {
+        shard.writePoint(20_000);
+        SequenceRange loss = shard.loseWrites();
+        shard.writePoint(30_000);
+        assertThat(readHistory(15_000).findPossibleRepair()).isEmpty();
+
+        shard.runWrite(31_000, "DEL {ann}");
+        shard.writePoint(40_000);
+
+        assertThat(readHistory(15_000).findPossibleRepair()).get().asString().contains("from sequence=" + loss.first());
+        assertThat(readHistory(30_000).findPossibleRepair()).isEmpty();
+    }
+
+    @Test
     void liveWriteInTheLostRangeOfACopyIsNotLost() throws IOException {
         shard.writePoint(20_000);
         shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0));

@@ -42,13 +42,16 @@ final class LogUpload extends Upload {
             return writes.getLast().sequence();
         }
 
-        /** A trim removes the rows of a sibling, which does not tell this shard of their erasure. */
+        /**
+         * A trim removes the rows of a sibling, which does not tell this shard of their erasure. The erased bytes may be in this
+         * segment, so only a checkpoint at or after its end replaces them.
+         */
         void findErasure() {
             for (ArchivedWrite write : writes) {
                 if (ShardWrite.decodePayload(write.payload()).changes().stream()
                         .map(change -> change.key()[0])
                         .anyMatch(table -> table == RowTables.PURGE_REQUEST || table == RowTables.TRIM_PROGRESS)) {
-                    erasureSequence = write.sequence();
+                    erasureSequence = getLastSequence();
                 }
             }
         }
