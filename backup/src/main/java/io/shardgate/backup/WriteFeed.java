@@ -156,6 +156,14 @@ public final class WriteFeed {
         setDeliveredSequence(shardId, sequence);
     }
 
+    /** Forgets every position, so that the next chain of {@code shardId} is read from {@code sequence}, even an earlier one. */
+    public void restartShard(int shardId, long sequence) {
+        deliveredSequences.clear();
+        descendantSequences.clear();
+        openedSequences.clear();
+        setDeliveredSequence(shardId, sequence);
+    }
+
     /**
      * Returns to the last sequence that {@code chain} has in common with {@code formerChain}, which is of another copy of the cluster,
      * and passes the delivered writes after it to {@code lossListener}.

@@ -1,5 +1,7 @@
 package io.shardgate.acceptance.operations;
 
+import java.util.stream.IntStream;
+import redis.clients.jedis.util.JedisClusterCRC16;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +58,29 @@ class PlayerRestoreSafetyTest {
             assertThat(preview.get("changes")).hasSize(1);
             assertThat(preview.get("laterTrades")).singleElement().asString().contains("{bob}:gold");
         }
+    }
+
+    @Test
+    void previewNamesBothOtherPlayersOfATradeWhoShareASlot() {
+        String sharingTag = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "p" + index)
+                .filter(tag -> JedisClusterCRC16.getSlot(tag) == JedisClusterCRC16.getSlot("bob"))
+                .findFirst()
+                .orElseThrow();
+        String otherSteps = " 3 SET {bob}:gold 50 3 SET {" + sharingTag + "}:gold 50";
+        Instant time = saveGold("fay");
+        runWrite("TXN 2 DEL {fay}:gold" + otherSteps);
+        runWrite("TXN" + otherSteps + " 3 SET {fay}:gold 1");
+
+        JsonNode preview = restoreTag("fay", time, getRouterAddress(), "--dry-run")
+                .assertSuccess()
+                .parseJson();
+
+        assertThat(preview.get("laterTrades"))
+                .hasSize(2)
+                .allSatisfy(trade -> assertThat(trade.get("transaction").get("otherKeys"))
+                        .map(JsonNode::asString)
+                        .containsExactly("{bob}:gold", "{" + sharingTag + "}:gold"));
     }
 
     @Test

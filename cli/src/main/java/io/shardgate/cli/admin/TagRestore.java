@@ -97,7 +97,7 @@ final class TagRestore extends RouterSelection {
     }
 
     private void checkHistory(TagHistory history, TagRestoreReport report) {
-        history.findLaterGap().or(history::findRestoredLoss).or(history::findPossibleRepair).ifPresent(cause -> reportMissingHistory(report, cause));
+        history.findLaterGap().or(history::findRestoredLoss).or(history::findPossibleRepair).or(history::findMissingSide).ifPresent(cause -> reportMissingHistory(report, cause));
     }
 
     private void reportMissingHistory(TagRestoreReport report, String cause) {

@@ -40,6 +40,7 @@ public final class TagHistory implements HistoryReader.Listener {
     private final UploaderClockCheck clockCheck;
     private final ArchivedRows rows;
     private final HistoryReader reader;
+    private final TradeSides sides;
     private final Consumer<DecodedWrite> laterWriteListener;
     private final List<SequenceRange> lostRanges = new ArrayList<>();
     private boolean hasLaterWrite;
@@ -74,6 +75,7 @@ public final class TagHistory implements HistoryReader.Listener {
             throw new IOException("the checkpoint of shardId=" + baseChain.shardId()
                     + " has rows of release 0.1.0, which only the restore of a cluster reads");
         }
+        sides = new TradeSides(archive, baseName, basePoint);
         reader = HistoryReader.startAfterPoint(archive, names, baseName, tag, this);
     }
 
@@ -91,6 +93,11 @@ public final class TagHistory implements HistoryReader.Listener {
     /** Describes the first range of writes after the time that the archive lacks, or may have from another copy of the cluster. */
     public Optional<String> findLaterGap() {
         return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
+    }
+
+    /** Describes the first later trade whose listed keys may omit a hash tag. */
+    public Optional<String> findMissingSide() {
+        return sides.findMissingSide();
     }
 
     /** Describes the first range of undone writes that the keys at the time may have. The other sides of its trades are not restored. */
@@ -176,7 +183,7 @@ public final class TagHistory implements HistoryReader.Listener {
                 clockCheck.checkLaterWrite(entry);
             }
             lastLaterSequence = entry.sequence();
-            laterWriteListener.accept(write);
+            laterWriteListener.accept(sides.addSharingTags(position, write));
         }
     }
 

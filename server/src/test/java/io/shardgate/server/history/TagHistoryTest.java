@@ -1,5 +1,8 @@
 package io.shardgate.server.history;
 
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.transaction.TransactionRows;
+import io.shardgate.core.row.RowChange;
 import static io.shardgate.storage.log.ShardWrite.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -205,6 +208,20 @@ class TagHistoryTest {
         assertThat(readValues(11_000)).containsExactly("gold");
         assertThat(laterWrites).extracting(DecodedWrite::isTrade).containsExactly(true, false);
         assertThat(laterWrites.getFirst().otherKeys()).containsExactly(otherKey.getBytes(UTF_8));
+    }
+
+    @Test
+    void tradeWhoseOtherSideTheArchiveLacksIsReported() throws IOException {
+        byte[] intentKey = TransactionRows.createIntentKey(Slots.computeSlot("ann".getBytes(UTF_8)), new byte[1]);
+        shard.logChanges(
+                12_000,
+                List.of(
+                        new RowChange(RowChange.Kind.DELETE, intentKey, "{bob}".getBytes(UTF_8)),
+                        new RowChange(
+                                RowChange.Kind.DELETE, RowKeys.createHeadKey("{ann}".getBytes(UTF_8)), new byte[0])));
+        shard.writePoint(20_000);
+
+        assertThat(readHistory(11_000).findMissingSide()).get().asString().contains("{bob}");
     }
 
     @Test
