@@ -8,8 +8,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Trades | Beside locks of 400 ms, a write of two keys is overtaken about three times. With other seeds, the schedule of `TradeStarvationTest.requestForBothKeysEndsBesideTheTradesOfADistantRouter` exceeds its 1.9 s in 6 of 25 runs, by up to 0.5 s (seen in the simulator). |
 | Tokens | A connection's first call after `pool add` carries no entry of the new pool, so a resumed session may miss a forced recovery there. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
-| Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
-| Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
 | Recovery | During a split, `group recover --dry-run` predicted a loss for both children in 2 of 8 runs, although the recovery lost nothing (seen). |
 | Epoch | Two failovers with an external ZooKeeper took about 16 s on an overloaded host (seen). |
 
@@ -22,6 +20,6 @@ These checks are weaker than they were, by the reading of independent models:
 | `ThirdCopyBatchingTest` | One slow reply; it bounds each send and the mean |
 | `OutvotedPointRestoreTest` | It runs no restore. The command's refusal is tested only with a copy's points. |
 
-These arguments that no fix exists await an independent attempt to refute them: [a copy that writes first](bugs/cluster-copy-writes-into-archive.md), a migration's unfenced replica,
+These arguments that no fix exists await an independent attempt to refute them:
 [a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),
 [a readmission beside a lost disk](bugs/readmission-beside-a-lost-disk.md), and the replies that futures retain.

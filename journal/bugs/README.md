@@ -317,6 +317,12 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
+- [One damaged restore point made all others suspect](damaged-point-made-all-suspect.md)
+- [A feed that repeated a failed read printed unusable positions](retried-feed-had-another-order.md)
+- [A player's restore omitted one of two other players who share a slot](later-trade-omitted-a-player.md)
+- [A player's restore could undo the repair of a half-done trade, and one cause hid another](player-restore-undid-a-repair.md)
+- [Erased values outlasted the retention in two places, and an idle checkpoint its replacement](archive-objects-outlived-their-age.md)
+- [A restore that had lost its coordinators named no next step](restore-lost-its-coordinators.md)
 - [The runbook for a lost shard overwrote the keys of other pools](shard-runbook-overwrote-other-pools.md)
 - [A player's restore returned one side of a lost trade](player-restore-returned-lost-trade.md)
 - [An interrupted upload stayed in a directory archive](interrupted-upload-outlasted-retention.md)

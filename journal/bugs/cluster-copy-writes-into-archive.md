@@ -24,10 +24,18 @@ reports them in `status`. The first point after `backup stop` and `backup start`
 - Letting `backup stop` withdraw the record was rejected: in the original, it would hide the copy's points again.
 - The settings now have the version at which their `backupId` began, so a copy that changes an option is still compared with the newer backup.
 
-**What remains.** Until the original has run again and has had a consistent cut, nothing shows that the points are a copy's. The input is that of a cluster which was moved to other hosts, and whose
-points must be restored. A copy whose written groups do not answer also adds inconsistent points, exactly as the original would with those groups down.
+**Third fix.** The argument for the rest was that a copy which writes first has the input of a cluster that has moved to other hosts. An independent model refuted it for copies of files: a moved cluster may wait for
+`backup stop` and `backup start`, so the two need no different outcomes, and both differ from a restart in the birth times of their directories. From level 5, each point lists those of its members, and a cluster
+that has none of them adds no point. One is enough, so members can move in turn. Addresses were rejected, because a copy in another DNS scope keeps them. So were inode numbers, which repeat between volumes, and a lost continuity record, which every reboot causes.
+
+- A conflict was one object, whose deletion made the copy's points trusted. It now has two.
+- After a second copy, the binary search met the first one's points, and marked the original's between them. It now skips the resolved conflicts.
+
+**The limit.** A clone of the volumes keeps the birth times. Its input is that of the original after a power loss of all hosts, whose backup must continue. Nothing shows the clone until the original has had a consistent cut.
+If the original has had a forced recovery of each written shard by then, it has the input of a cluster that wrote those points itself and lost the writes. A copy whose written groups do not answer also adds
+inconsistent points, as the original would. No peer was run, because Valkey has no archive.
 
 **Cost.** After directories were copied back without a restore, or a copy has run, the backup needs `backup stop` and `backup start`. A started backup adds its first point to an existing archive only
-when every group answers. One listing every 30 s.
+when every group answers. One listing every 30 s. The two commands are also needed after all directories were moved at once, and a point has about 10 bytes more for each member.
 
-**Tests.** `CopiedClusterBackupTest`, `FirstWritingCopyTest`, `BackupContinuityTest.backupStopsBehindANewPointOfAnotherCopy` and `ArchiveRestoreCommandTest`.
+**Tests.** `CopiedClusterBackupTest`, `FirstWritingCopyTest` (`restoredCloneAddsNoPointToTheOriginalsArchive` for the safe procedure), `SuspectPointsTest`, `BackupContinuityTest.backupStopsBehindANewPointOfAnotherCopy` and `ArchiveRestoreCommandTest`.

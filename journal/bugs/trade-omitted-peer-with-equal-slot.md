@@ -6,6 +6,6 @@
 
 **Cause.** The participant's own key was removed from the list by its slot number.
 
-**Fix.** If several participants have that number, the line keeps them all, its own included. The tester also noted that two players in one slot are one side, of which one key is named. That is unchanged: the named player's own line has the other, and the manual now says so.
+**Fix.** If several participants have that number, the line keeps them all, its own included. The tester also noted that two players in one slot are one side, of which one key is named. A player's restore [now names both](later-trade-omitted-a-player.md).
 
 **Test.** `ReceiptPeersTest`.

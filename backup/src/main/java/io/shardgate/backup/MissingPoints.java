@@ -1,8 +1,8 @@
 package io.shardgate.backup;
 
-import io.shardgate.backup.format.LastPoint;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.backup.format.LastPoint;
 import io.shardgate.backup.format.PointName;
 import java.io.IOException;
 import java.time.Instant;

@@ -1,21 +1,21 @@
 package io.shardgate.backup;
 
-import java.util.TreeSet;
-import io.shardgate.protocol.ShardIds;
-import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.backup.format.CheckpointName;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.BackupSettings;
+import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -76,7 +76,8 @@ public final class Retention {
                 RestorePoint.computeFirstSequences(point.shards())
                         .forEach((shardId, sequence) -> firstSequences.merge(shardId, sequence, Math::min));
                 point.shards().stream()
-                        .filter(chain -> hasConflict || !chain.lostRanges().stream().allMatch(SequenceRange::isRestart))
+                        .filter(chain ->
+                                hasConflict || !chain.lostRanges().stream().allMatch(SequenceRange::isRestart))
                         .forEach(chain -> rewoundShardIds.add(chain.shardId()));
                 replacedNames.removeAll(listCheckpoints(archive, point));
             }

@@ -1,10 +1,9 @@
 package io.shardgate.backup;
 
-import io.shardgate.backup.format.LastPoint;
-import java.util.Optional;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.backup.format.LastPoint;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
@@ -13,6 +12,7 @@ import io.shardgate.protocol.ShardIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -56,7 +56,9 @@ public final class SuspectPoints {
             return recorded.get().differences();
         }
         try {
-            return names.isEmpty() ? List.of() : archive.readPoint(names.getLast()).differences();
+            return names.isEmpty()
+                    ? List.of()
+                    : archive.readPoint(names.getLast()).differences();
         } catch (DamagedArchiveException e) {
             // Release 0.3.0 writes no record, and learns of no difference.
             if (names.size() > 1

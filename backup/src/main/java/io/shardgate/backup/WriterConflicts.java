@@ -48,7 +48,8 @@ public final class WriterConflicts {
         List<PointName> names = archive.listPoints().stream()
                 .filter(name -> name.number() < lastName.number())
                 .filter(name -> conflicts.stream()
-                        .noneMatch(known -> !known.isUnresolved() && known.overlapsPoints(name.number(), name.number())))
+                        .noneMatch(
+                                known -> !known.isUnresolved() && known.overlapsPoints(name.number(), name.number())))
                 .toList();
         int lowIndex = 0;
         int highIndex = names.size();

@@ -242,7 +242,12 @@ class ArchiveIntegrityTest {
         writeSegment(grandchildId, 5, 6);
         SegmentName ofRepeatedSplit = writeSegment(childId, 101, 102);
         ShardChain recovered = new ShardChain(
-                0, 100, 100, List.of(new SequenceRange(2, 2, 99)), writeChain(100, 100).checkpoint(), 0);
+                0,
+                100,
+                100,
+                List.of(new SequenceRange(2, 2, 99)),
+                writeChain(100, 100).checkpoint(),
+                0);
         for (int index = 0; index < 4; index++) {
             writePoint(recovered);
         }

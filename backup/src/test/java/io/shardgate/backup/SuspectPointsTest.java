@@ -61,7 +61,10 @@ class SuspectPointsTest {
         addPoints(ORIGINAL_ID, 2);
         damagePoint(names.getLast(), true);
 
-        assertThat(listGaps(names.getFirst(), Instant.MAX)).singleElement().asString().contains("newest points");
+        assertThat(listGaps(names.getFirst(), Instant.MAX))
+                .singleElement()
+                .asString()
+                .contains("newest points");
         assertThat(listGaps(names.getFirst(), names.getFirst().getTime())).isEmpty();
     }
 
@@ -121,7 +124,9 @@ class SuspectPointsTest {
         WriterConflicts.resolveConflicts(archive, names.getLast(), IS_OF_COPY);
 
         for (PointName name : names) {
-            assertThat(listReasons(name)).as(name.formatName()).hasSize(IS_OF_COPY.test(archive.readPoint(name)) ? 1 : 0);
+            assertThat(listReasons(name))
+                    .as(name.formatName())
+                    .hasSize(IS_OF_COPY.test(archive.readPoint(name)) ? 1 : 0);
         }
     }
 
@@ -158,6 +163,7 @@ class SuspectPointsTest {
         names.add(new PointName(names.size() + 1, (names.size() + 1) * 1_000L, PointName.Kind.CONSISTENT));
         archive.writePoint(
                 names.getLast(),
-                new RestorePoint(backupId, FormatLevels.BACKUP, List.of(), CHAINS, List.of(), 0, rule, differences, List.of()));
+                new RestorePoint(
+                        backupId, FormatLevels.BACKUP, List.of(), CHAINS, List.of(), 0, rule, differences, List.of()));
     }
 }

@@ -1,18 +1,18 @@
 package io.shardgate.simulator;
 
-import java.time.Duration;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.core.message.BackupMessage.UploadRequest;
-import io.shardgate.core.message.BackupMessage.UploadReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ArchiveVerifier;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.BackupMessage.UploadReply;
+import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -25,10 +25,8 @@ class ArchiveAgeTest {
     private static final long RETENTION_MILLIS = 24_000;
 
     /** Does not compress, so the size of an object shows it. */
-    private static final String PHOTO = new Random(1)
-            .ints(20_000, '!', '~')
-            .mapToObj(Character::toString)
-            .collect(Collectors.joining());
+    private static final String PHOTO =
+            new Random(1).ints(20_000, '!', '~').mapToObj(Character::toString).collect(Collectors.joining());
 
     private final Scenario scenario = new Scenario(1, 1);
     private final SimulatedArchive store = scenario.cluster.getArchive();
@@ -82,15 +80,22 @@ class ArchiveAgeTest {
     @Test
     void idleShardIsCopiedDailyAtALongInterval() {
         AdminCommand start = new AdminCommand.StartBackup(
-                SimulatedArchive.URL, Duration.ofHours(2).toMillis(), Duration.ofDays(7).toMillis(), 1_000_000);
+                SimulatedArchive.URL,
+                Duration.ofHours(2).toMillis(),
+                Duration.ofDays(7).toMillis(),
+                1_000_000);
         scenario.cluster.runCommand(start, AdminResult.Done.class);
         scenario.runForMillis(2_000);
-        scenario.cluster.getHosts().forEach(host -> host.setClockOffsetMillis(Duration.ofHours(25).toMillis()));
+        scenario.cluster
+                .getHosts()
+                .forEach(host -> host.setClockOffsetMillis(Duration.ofHours(25).toMillis()));
 
         scenario.cluster.runCommand(start, AdminResult.Done.class);
         scenario.runForMillis(2_000);
 
-        assertThat(store.getObjects().keySet()).filteredOn(name -> name.endsWith("-index")).hasSize(2);
+        assertThat(store.getObjects().keySet())
+                .filteredOn(name -> name.endsWith("-index"))
+                .hasSize(2);
     }
 
     @Test

@@ -406,7 +406,12 @@ class TransferFaultTest {
             }
             default -> answerInfoAsRedis6(arguments);
         })) {
-            assertThat(runTransfer(routerPort, "import", formatUrl(proxy.getPort()), "--follow", "--allow-temporary-fence")
+            assertThat(runTransfer(
+                                    routerPort,
+                                    "import",
+                                    formatUrl(proxy.getPort()),
+                                    "--follow",
+                                    "--allow-temporary-fence")
                             .assertSuccess()
                             .stderr())
                     .contains("cannot save its settings");

@@ -1,6 +1,5 @@
 package io.shardgate.backup.format;
 
-import io.shardgate.core.message.BackupMessage.StoreDifference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.backup.store.MissingBucketException;
@@ -9,6 +8,7 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.file.FileEnvelope;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.row.RowChange;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -19,6 +19,7 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
@@ -56,28 +57,28 @@ final class TagRestore extends RouterSelection {
                 ShardgateClient client = ShardgateClient.connectToCluster(settings)) {
             boolean isOwnArchive = client.getClusterId() == archive.clusterId();
             if (!isOwnArchive) {
-                reportMissingHistory(
-                        report,
-                        "the archive is of clusterId=" + Long.toHexString(archive.clusterId())
+                checkHistory(
+                        List.of("the archive is of clusterId=" + Long.toHexString(archive.clusterId())
                                 + ", and has no write of the routers' clusterId="
-                                + Long.toHexString(client.getClusterId()));
+                                + Long.toHexString(client.getClusterId())),
+                        report);
             }
             waitForPoint(archive, time);
             TagHistory history = new TagHistory(archive, tag, time, report::addLaterWrite);
             history.readNewPoints();
             List<KeyChange> values = history.readKeys();
             suspectOption.checkReasons(history.listSuspectReasons());
-            checkHistory(history, report);
+            checkHistory(history.listMissingHistory(), report);
 
             LiveTag live = new LiveTag(client, settings, tag);
             List<KeyChange> changes = live.computeDifference(values);
-            if (isOwnArchive && !waitForHistory(archive, history, live)) {
-                reportMissingHistory(
-                        report,
-                        "the archive has not reached sequence=" + live.getSequence() + " of shardId="
-                                + live.getShardId() + "; 'backup status' tells why");
+            boolean isLate = isOwnArchive && !waitForHistory(archive, history, live);
+            List<String> causes = new ArrayList<>(history.listMissingHistory());
+            if (isLate) {
+                causes.add("the archive has not reached sequence=" + live.getSequence() + " of shardId="
+                        + live.getShardId() + "; 'backup status' tells why");
             }
-            checkHistory(history, report);
+            checkHistory(causes, report);
             report.setLossFilter(history::isLost);
             report.flushLists();
             if (!isDryRun && !live.applyChanges(changes)) {
@@ -96,16 +97,14 @@ final class TagRestore extends RouterSelection {
         }
     }
 
-    private void checkHistory(TagHistory history, TagRestoreReport report) {
-        history.findLaterGap().or(history::findRestoredLoss).or(history::findPossibleRepair).or(history::findMissingSide).ifPresent(cause -> reportMissingHistory(report, cause));
-    }
-
-    private void reportMissingHistory(TagRestoreReport report, String cause) {
-        if (!allowsIncompleteHistory) {
-            throw new CliException("nothing was restored, because a later trade may be unknown: " + cause
-                    + ". If other records show the player's trades, add --allow-incomplete-history");
+    /** Each cause needs another action of the operator, so none may hide the others. */
+    private void checkHistory(List<String> causes, TagRestoreReport report) {
+        causes.forEach(report::addMissingHistory);
+        if (!causes.isEmpty() && !allowsIncompleteHistory) {
+            throw new CliException(
+                    "nothing was restored, because a later trade may be unknown: " + String.join(". Also, ", causes)
+                            + ". If other records show the player's trades, add --allow-incomplete-history");
         }
-        report.setMissingHistory(cause);
     }
 
     /** A running backup has not archived the last seconds yet. */

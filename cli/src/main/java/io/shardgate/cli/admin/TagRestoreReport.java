@@ -18,12 +18,13 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The result of {@code backup restore --tag}. It names every later trade, so its lists are in temporary files instead of the heap. */
@@ -82,8 +83,8 @@ final class TagRestoreReport implements AutoCloseable {
     private long laterWriteCount;
     private LongPredicate lossFilter = _ -> false;
 
-    /** Why later writes may be missing from the lists, or null if none is. */
-    private @Nullable String missingHistory;
+    /** Why later writes may be missing from the lists. */
+    private final Set<String> missingHistory = new LinkedHashSet<>();
 
     TagRestoreReport() throws IOException {}
 
@@ -100,8 +101,8 @@ final class TagRestoreReport implements AutoCloseable {
         }
     }
 
-    void setMissingHistory(String cause) {
-        missingHistory = cause;
+    void addMissingHistory(String cause) {
+        missingHistory.add(cause);
     }
 
     /** {@code lossFilter} tests a write's sequence. */
@@ -120,8 +121,8 @@ final class TagRestoreReport implements AutoCloseable {
                 .put("restoreTime", time.toString())
                 .put("applied", isApplied)
                 .put("laterWriteCount", laterWriteCount);
-        if (missingHistory != null) {
-            scalars.put("missingHistory", missingHistory);
+        if (!missingHistory.isEmpty()) {
+            scalars.put("missingHistory", String.join(". Also, ", missingHistory));
         }
         String text = JsonText.formatIndented(scalars);
         output.write(text.substring(0, text.lastIndexOf('}')).stripTrailing());
@@ -141,8 +142,8 @@ final class TagRestoreReport implements AutoCloseable {
                 "Of those, " + laterTrades.lineCount
                         + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item.",
                 markLosses(laterTrades));
-        if (missingHistory != null) {
-            output.write("These lists are incomplete: " + missingHistory + "\n");
+        for (String cause : missingHistory) {
+            output.write("These lists are incomplete: " + cause + "\n");
         }
     }
 

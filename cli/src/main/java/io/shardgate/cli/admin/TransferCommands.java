@@ -92,7 +92,8 @@ public final class TransferCommands {
 
         @Option(
                 names = "--allow-temporary-fence",
-                description = "With --follow: succeed although a restart or a failover can let the source accept writes again.")
+                description =
+                        "With --follow: succeed although a restart or a failover can let the source accept writes again.")
         private boolean allowsTemporaryFence;
 
         @Option(names = "--delete-missing", description = "Delete every key of the cluster that the server lacks.")
@@ -119,7 +120,9 @@ public final class TransferCommands {
             }
             Endpoint cluster = options.createEndpoint();
             try (Import run = new Import(
-                    cluster, new Import.Mode(isComparing, isFollowing, allowsTemporaryFence, deletesMissing, options.isRestarting))) {
+                    cluster,
+                    new Import.Mode(
+                            isComparing, isFollowing, allowsTemporaryFence, deletesMissing, options.isRestarting))) {
                 TransferReport.Counts counts =
                         isServer ? run.importServer(parseSource(cluster.timeout())) : run.importFile(source);
                 return isComparing

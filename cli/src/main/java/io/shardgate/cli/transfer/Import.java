@@ -18,7 +18,12 @@ public final class Import implements AutoCloseable {
      * @param deletesMissing the cluster's keys that the source lacks are deleted
      * @param isRestarting the progress of an interrupted run is ignored
      */
-    public record Mode(boolean isComparing, boolean isFollowing, boolean allowsTemporaryFence, boolean deletesMissing, boolean isRestarting) {}
+    public record Mode(
+            boolean isComparing,
+            boolean isFollowing,
+            boolean allowsTemporaryFence,
+            boolean deletesMissing,
+            boolean isRestarting) {}
 
     private final Endpoint cluster;
     private final Mode mode;

@@ -46,7 +46,9 @@ final class PermanentFence {
         List<String> failures = saveServers(true);
         reportFailures(failures, "every key of the source was copied");
         return "The source refuses writes"
-                + (failures.isEmpty() ? ", and CONFIG REWRITE has saved that setting on it and on replicas=" + replicaAddresses : "")
+                + (failures.isEmpty()
+                        ? ", and CONFIG REWRITE has saved that setting on it and on replicas=" + replicaAddresses
+                        : "")
                 + ". After the switch, check that it is still the primary, with run_id:" + runId;
     }
 

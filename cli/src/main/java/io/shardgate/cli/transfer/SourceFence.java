@@ -28,7 +28,10 @@ final class SourceFence {
     /** Throws a CliException if the server cannot be fenced. */
     SourceFence(ServerConnection connection) throws IOException {
         this.connection = connection;
-        exemptsScripts = connection.readInfo("default").getOrDefault("redis_version", "0.").matches("[0-6]\\..*");
+        exemptsScripts = connection
+                .readInfo("default")
+                .getOrDefault("redis_version", "0.")
+                .matches("[0-6]\\..*");
         boolean _ = isFenced();
     }
 

@@ -119,8 +119,9 @@ public final class ArchiveRestore {
             state.restore.saveRecord(restore.withRequest(command.source(), requestId));
             return awaitRestore();
         } else if (hasOnlyEmptyGroups()) {
-            throw new AdminCommandException("no group has a shard; see 'status'. If the coordinators have lost their"
-                    + " disks before this restore had ended, stop every process, empty the data directories, and create the cluster again");
+            throw new AdminCommandException(
+                    "no group has a shard; see 'status'. If the coordinators have lost their"
+                            + " disks before this restore had ended, stop every process, empty the data directories, and create the cluster again");
         } else if (context.coordinator.writer.getFormatLevel() < requiredLevel) {
             throw new AdminCommandException("this restore needs formatLevel=" + requiredLevel
                     + " on every process; run 'cluster upgrade' first");

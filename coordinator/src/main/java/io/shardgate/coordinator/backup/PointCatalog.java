@@ -1,33 +1,33 @@
 package io.shardgate.coordinator.backup;
 
-import io.shardgate.backup.MissingPoints;
-import io.shardgate.backup.format.LastPoint;
-import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.stream.Stream;
-import io.shardgate.backup.SuspectPoints;
-import io.shardgate.core.codec.FormatLevels;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.backup.MissingPoints;
 import io.shardgate.backup.Retention;
+import io.shardgate.backup.SuspectPoints;
 import io.shardgate.backup.WriterConflicts;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.backup.format.LastPoint;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +39,11 @@ final class PointCatalog {
     private static final long MAX_EXPIRY_INTERVAL_MILLIS = 600_000;
     private static final long CONFLICT_POLL_INTERVAL_MILLIS = 30_000;
 
-    private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint, List<StoreDifference> differences, long recordedNumber) {}
+    private record Listing(
+            List<PointName> names,
+            @Nullable RestorePoint lastPoint,
+            List<StoreDifference> differences,
+            long recordedNumber) {}
 
     private final BackupContext context;
     private final Runnable changeListener;
@@ -172,7 +176,8 @@ final class PointCatalog {
                         directoryBirthTimes.stream(),
                         findContinuedPoint().stream().flatMap(point -> point.directoryBirthTimes().stream()))
                 .distinct()
-                .limit(directoryBirthTimes.size() + 3L * context.state.getGroups().size())
+                .limit(directoryBirthTimes.size()
+                        + 3L * context.state.getGroups().size())
                 .toList();
     }
 
@@ -191,8 +196,10 @@ final class PointCatalog {
             Runnable callback,
             Consumer<String> failureCallback) {
         PointName previous = lastName;
-        PointName name =
-                new PointName(Math.max(recordedNumber, previous == null ? 0 : previous.number()) + 1, Math.max(1, cut.timeMillis()), kind);
+        PointName name = new PointName(
+                Math.max(recordedNumber, previous == null ? 0 : previous.number()) + 1,
+                Math.max(1, cut.timeMillis()),
+                kind);
         RestorePoint point = new RestorePoint(
                 context.settings.backupId(),
                 context.coordinator.writer.getFormatLevel(),
@@ -281,7 +288,9 @@ final class PointCatalog {
 
     /** A damaged last point must not stop the backup, which then continues from new checkpoints. */
     private static Listing readListing(ClusterArchive archive) throws IOException {
-        long recordedNumber = MissingPoints.findIntactRecord(archive).map(LastPoint::getNumber).orElse(0L);
+        long recordedNumber = MissingPoints.findIntactRecord(archive)
+                .map(LastPoint::getNumber)
+                .orElse(0L);
         List<PointName> names = archive.listPoints();
         if (names.isEmpty()) {
             // Release 0.3.0 wrote the marker without it.
@@ -290,7 +299,8 @@ final class PointCatalog {
         List<StoreDifference> differences = List.of();
         try {
             differences = SuspectPoints.readKnownDifferences(archive, names);
-            return new Listing(names, names.isEmpty() ? null : archive.readPoint(names.getLast()), differences, recordedNumber);
+            return new Listing(
+                    names, names.isEmpty() ? null : archive.readPoint(names.getLast()), differences, recordedNumber);
         } catch (DamagedArchiveException e) {
             LOGGER.warn("the backup continues from new checkpoints: {}", e.getMessage());
             return new Listing(names, null, differences, recordedNumber);

@@ -1,8 +1,5 @@
 package io.shardgate.server.history;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.WriteFeed;
@@ -18,8 +15,11 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.UnknownPoolException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -289,7 +289,8 @@ public final class HistoryReader {
                 feed.readChain(name, chain);
             }
         }
-        new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null).deliverWrites(finishedShardIds.computeIfAbsent(name, _ -> new HashSet<>()));
+        new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null)
+                .deliverWrites(finishedShardIds.computeIfAbsent(name, _ -> new HashSet<>()));
         finishedShardIds.clear();
         if (replayedPosition != null && replayedPosition.isInPoint(name)) {
             throw new DamagedArchiveException("the archive has no write at position=" + replayedPosition.formatText());

@@ -90,18 +90,20 @@ public final class TagHistory implements HistoryReader.Listener {
         return reader.getSequence(shardId) >= sequence;
     }
 
+    /** Returns each reason for which the later writes may not name every trade whose sides a restore separates. */
+    public List<String> listMissingHistory() {
+        return Stream.of(findRestoredLoss(), findLaterGap(), findPossibleRepair(), sides.findMissingSide())
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
     /** Describes the first range of writes after the time that the archive lacks, or may have from another copy of the cluster. */
     public Optional<String> findLaterGap() {
         return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
     }
 
-    /** Describes the first later trade whose listed keys may omit a hash tag. */
-    public Optional<String> findMissingSide() {
-        return sides.findMissingSide();
-    }
-
     /** Describes the first range of undone writes that the keys at the time may have. The other sides of its trades are not restored. */
-    public Optional<String> findRestoredLoss() {
+    Optional<String> findRestoredLoss() {
         return lostRanges.stream()
                 .filter(range -> range.first() <= rows.getSequence())
                 .findFirst()
@@ -114,7 +116,7 @@ public final class TagHistory implements HistoryReader.Listener {
      * Describes the first loss that a later write of the tag follows. That write may repair a half-done trade, which the archive
      * lacks if the tag's part was lost before its upload.
      */
-    public Optional<String> findPossibleRepair() {
+    Optional<String> findPossibleRepair() {
         return lostRanges.stream()
                 .filter(range -> range.last() < lastLaterSequence)
                 .findFirst()

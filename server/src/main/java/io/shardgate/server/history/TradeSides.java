@@ -93,7 +93,8 @@ final class TradeSides {
                 write.requestIds(),
                 write.changes(),
                 write.otherKeys(),
-                new LoggedTransaction(part.attemptId(), part.isHome(), part.homeKey(), List.copyOf(keysByTag.values())));
+                new LoggedTransaction(
+                        part.attemptId(), part.isHome(), part.homeKey(), List.copyOf(keysByTag.values())));
     }
 
     /** The first consistent point with the part has every side, and the search goes back from there. */
@@ -103,7 +104,9 @@ final class TradeSides {
         List<ByteBuffer> rowKeys = List.of(
                 ByteBuffer.wrap(TransactionRows.createIntentKey(slot, attemptId)),
                 ByteBuffer.wrap(TransactionRows.createDecisionKey(slot, attemptId)));
-        for (int index = findConsistentIndex(position); index > 0 && names.get(index).number() >= baseNumber; index--) {
+        for (int index = findConsistentIndex(position);
+                index > 0 && names.get(index).number() >= baseNumber;
+                index--) {
             Map<ByteBuffer, List<byte[]>> keysByRow = readInterval(names.get(index - 1), names.get(index), sideKey);
             for (ByteBuffer rowKey : rowKeys) {
                 if (keysByRow.containsKey(rowKey)) {
@@ -115,7 +118,7 @@ final class TradeSides {
     }
 
     private int findConsistentIndex(FeedPosition position) throws IOException {
-        if (names.isEmpty() || names.getLast().number() <= position.pointNumber()) {
+        if (names.isEmpty() || names.getLast().number() < position.pointNumber()) {
             names = archive.listPoints(baseNumber - 1);
         }
         int index = 0;

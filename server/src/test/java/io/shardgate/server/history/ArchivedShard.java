@@ -1,6 +1,5 @@
 package io.shardgate.server.history;
 
-import io.shardgate.core.message.MoveMessage.SequenceRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.backup.backend.ObjectStores;
@@ -17,6 +16,7 @@ import io.shardgate.backup.format.SegmentName;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
@@ -135,7 +135,8 @@ final class ArchivedShard implements RecordReader {
     private PointName writePoint(long number, long timeMillis, PointName.Kind kind) throws IOException {
         pointNumber = number;
         PointName name = new PointName(number, timeMillis, kind);
-        ShardChain chain = new ShardChain(0, firstSequence, sequence, List.copyOf(lostRanges), new ArchivedCheckpoint(1, 0, 0), 0);
+        ShardChain chain =
+                new ShardChain(0, firstSequence, sequence, List.copyOf(lostRanges), new ArchivedCheckpoint(1, 0, 0), 0);
         archive.writePoint(
                 name,
                 new RestorePoint(

@@ -1,8 +1,5 @@
 package io.shardgate.server.history;
 
-import io.shardgate.commands.keyspace.RowKeys;
-import io.shardgate.commands.transaction.TransactionRows;
-import io.shardgate.core.row.RowChange;
 import static io.shardgate.storage.log.ShardWrite.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +9,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -152,6 +152,18 @@ class TagHistoryTest {
     }
 
     @Test
+    void laterGapDoesNotHideARestoredLoss() throws IOException {
+        shard.runWrite(12_000, "SET {ann} sword");
+        shard.writePoint(20_000);
+        shard.writeChains(30_000, new ShardChain(0, 105, 105, List.of(new SequenceRange(2, 2, 99)), null, 0));
+
+        assertThat(readHistory(15_000).listMissingHistory())
+                .satisfiesExactly(
+                        cause -> assertThat(cause).contains("has since lost"),
+                        cause -> assertThat(cause).contains("lacks the writes"));
+    }
+
+    @Test
     void writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade() throws IOException {
         shard.writePoint(20_000);
         SequenceRange loss = shard.loseWrites();
@@ -221,7 +233,10 @@ class TagHistoryTest {
                                 RowChange.Kind.DELETE, RowKeys.createHeadKey("{ann}".getBytes(UTF_8)), new byte[0])));
         shard.writePoint(20_000);
 
-        assertThat(readHistory(11_000).findMissingSide()).get().asString().contains("{bob}");
+        assertThat(readHistory(11_000).listMissingHistory())
+                .singleElement()
+                .asString()
+                .contains("{bob}");
     }
 
     @Test
