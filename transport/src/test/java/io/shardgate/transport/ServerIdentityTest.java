@@ -5,11 +5,16 @@ import static io.shardgate.transport.TestNode.createRequest;
 import static io.shardgate.transport.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MessageCodec;
+import io.shardgate.core.message.TimingMessage.ConnectionProbe;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.Handshake.Status;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
+import java.io.DataInputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -101,6 +106,35 @@ class ServerIdentityTest {
                         Service.STORAGE,
                         router.getExpectedServer(new OutboundPeer.Target(Service.STORAGE, NODE_ID, "s0:1"))))
                 .isEqualTo(Status.ACCEPTED);
+    }
+
+    @Test
+    void probesTheConnectionOfAnEarlierRelease() throws Exception {
+        security = SecuritySettings.NONE;
+        TestNode server = createNode(NODE_ID, Service.STORAGE);
+        HostPort address = HostPort.parseAddress(server.startEchoServer());
+        ServerName expected = new ServerName(Service.STORAGE, NODE_ID, 0, List.of());
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write(Handshake.encodeGreeting(new Greeting(
+                            0,
+                            false,
+                            new byte[32],
+                            FormatLevels.MIN_RUNNING,
+                            FormatLevels.MAX_SUPPORTED - 1,
+                            expected,
+                            CoordinatorAddresses.NONE,
+                            "")));
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            input.skipNBytes(Integer.BYTES + Short.BYTES);
+            input.skipNBytes(input.readUnsignedShort());
+
+            server.environment.execute(server.environment::probeOutdatedClients);
+
+            assertThat(MessageCodec.readMessage(Unpooled.wrappedBuffer(input.readNBytes(input.readInt()))))
+                    .isEqualTo(new ConnectionProbe());
+        }
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -108,6 +109,16 @@ public final class ReachabilityMonitor {
                 finishSurvey(reply.surveyId());
             }
         }
+    }
+
+    /** Tells {@code callback} whether, of the routers that reach the primary, nearly all also reach one of {@code successorIds}. */
+    public void surveySuccessors(Group group, List<String> successorIds, Consumer<Boolean> callback) {
+        String primaryId = group.getPrimaryId();
+        startSurvey(
+                group,
+                Map.of(),
+                survey ->
+                        callback.accept(successorIds.stream().anyMatch(nodeId -> !survey.isBetter(primaryId, nodeId))));
     }
 
     private GroupHistory getHistory(Group group) {

@@ -39,6 +39,13 @@ public final class FormatLevels {
 
     /** The first level at which every term that may replace entries skips their sequences. */
     public static final int UNIQUE_SEQUENCES = 4;
+
+    /** The first level at which a target skips the sequences of the writes that may follow a handoff, and that it has not received. */
+    public static final int UNIQUE_HANDOFF_SEQUENCES = 5;
+
+    /** The first level at which the range of a forced recovery names its cluster. An earlier release would drop that field. */
+    public static final int RECOVERY_CLUSTER_IDS = 5;
+
     /** The first level with key locks, intents and decisions. */
     public static final int TRANSACTIONS = 4;
 
@@ -47,6 +54,9 @@ public final class FormatLevels {
 
     /** The first level whose coordinators know the commands {@code shard resolve} and {@code cluster restore}. */
     public static final int EXPLICIT_REPAIRS = 4;
+
+    /** The first level at which the balancer stores a split before it requests the switch. */
+    public static final int SPLIT_SWITCHES = 5;
 
     /** The first level at which the log entry of a write has its time. */
     public static final int WRITE_TIMES = 5;

@@ -83,6 +83,26 @@ public final class PeerReports {
         return listReports(SILENCE_NANOS);
     }
 
+    /** Returns the age of each member's last report, in the order of the member list. It is 0 for this member, and the maximum without a report. */
+    public List<Integer> listSilenceMillis() {
+        Membership membership = data.member().getMembership();
+        return membership == null
+                ? List.of()
+                : membership.members().stream()
+                        .map(member -> member.nodeId().equals(data.member().getNodeId()) ? 0 : getSilenceMillis(member))
+                        .toList();
+    }
+
+    private int getSilenceMillis(Member peer) {
+        ReceivedReport received = reportsByNodeId.get(peer.nodeId());
+        return received == null
+                ? Integer.MAX_VALUE
+                : Math.clamp(
+                        (context.getNanoTime() - received.receivedNanos()) / NodeContext.MILLISECOND,
+                        0,
+                        Integer.MAX_VALUE);
+    }
+
     /** {@code latencyNanos} is positive exactly while this member is a serving primary. */
     public void setCommitLatencyNanos(long latencyNanos) {
         commitLatencyNanos = latencyNanos;
@@ -236,7 +256,8 @@ public final class PeerReports {
                         .flatMap(storeId -> Stream.ofNullable(lineage.findOrigin(storeId)))
                         .toList(),
                 data.member().getDiskId(),
-                new DisputedStores(data).describeDisputes());
+                new DisputedStores(data).describeDisputes(),
+                context.space().hasRegainedSpace());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
@@ -278,6 +299,12 @@ public final class PeerReports {
                 .toList();
         hasPeerWithLowSpace = levels.stream().anyMatch(level -> level != SpaceLevel.NORMAL);
         context.space().setPeerLevels(levels);
+        if (listRecentReports().stream()
+                .anyMatch(report -> !report.isBlank()
+                        && report.hasRegainedSpace()
+                        && report.commitIndex() >= data.log().getLastIndex())) {
+            context.space().renewExpiryAllowance();
+        }
     }
 
     private static PeerDamage classifyDamage(int shardId, List<StoreReport> reports, List<StoreReport> recentReports) {
