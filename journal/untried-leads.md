@@ -6,8 +6,6 @@ Independent model testers and fixers noted these from reading the code. None has
 |---|---|
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
-| Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
-| Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
 
 These checks are weaker than they were, by the reading of independent models:
 

@@ -31,7 +31,6 @@ class SuspectPointsTest {
     private static final RetentionRule RULE = new RetentionRule(1, 1_000, 1_000);
     private static final long ORIGINAL_ID = 1;
     private static final long COPY_ID = 2;
-    private static final Predicate<RestorePoint> IS_OF_COPY = point -> point.backupId() == COPY_ID;
 
     private final List<PointName> names = new ArrayList<>();
 
@@ -101,7 +100,7 @@ class SuspectPointsTest {
     void conflictOutlastsTheDeletionOfAnyOneObject() throws IOException {
         addPoints(ORIGINAL_ID, 1);
         addPoints(COPY_ID, 1);
-        WriterConflicts.resolveConflicts(archive, names.getLast(), IS_OF_COPY);
+        WriterConflicts.resolveConflicts(archive, names.getLast(), SuspectPointsTest::isOfCopy);
 
         assertThat(DurableFiles.listDirectory(directory.resolve("1/conflicts")))
                 .isNotEmpty()
@@ -117,17 +116,21 @@ class SuspectPointsTest {
     void pointsOfTheOriginalBetweenThoseOfTwoCopiesAreNotSuspect() throws IOException {
         addPoints(ORIGINAL_ID, 1);
         addPoints(COPY_ID, 4);
-        WriterConflicts.resolveConflicts(archive, names.getLast(), IS_OF_COPY);
+        WriterConflicts.resolveConflicts(archive, names.getLast(), SuspectPointsTest::isOfCopy);
         addPoints(ORIGINAL_ID, 1);
         addPoints(COPY_ID, 2);
-        WriterConflicts.recordConflict(archive, names.getLast(), IS_OF_COPY);
-        WriterConflicts.resolveConflicts(archive, names.getLast(), IS_OF_COPY);
+        WriterConflicts.recordConflict(archive, names.getLast(), SuspectPointsTest::isOfCopy);
+        WriterConflicts.resolveConflicts(archive, names.getLast(), SuspectPointsTest::isOfCopy);
 
         for (PointName name : names) {
             assertThat(listReasons(name))
                     .as(name.formatName())
-                    .hasSize(IS_OF_COPY.test(archive.readPoint(name)) ? 1 : 0);
+                    .hasSize(isOfCopy(archive.readPoint(name)) ? 1 : 0);
         }
+    }
+
+    private static boolean isOfCopy(RestorePoint point) {
+        return point.backupId() == COPY_ID;
     }
 
     private List<String> listReasons(PointName name) throws IOException {
