@@ -7,15 +7,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
 
-These checks are weaker than they were, by the reading of independent models:
-
-| Check | What it excuses |
-|---|---|
-| `LedgerWorkload` | A refused token of the original cluster, even if the refusal preceded the restore |
-| The simulator's `ShardChecker` | The sequence of every reply to a cancellation that was delivered twice, even of the one that logged it |
-| `ThirdCopyBatchingTest` | One slow reply; it bounds each send and the mean |
-| `OutvotedPointRestoreTest` | It runs no restore. The command's refusal is tested only with a copy's points. |
-
 These arguments that no fix exists await an independent attempt to refute them:
 [a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),
 [a readmission beside a lost disk](bugs/readmission-beside-a-lost-disk.md), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).

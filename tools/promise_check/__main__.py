@@ -64,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--backup", action="store_true", help="run a continuous backup, and check two restores of it")
     local.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/shardgate")
     local.add_argument("--groups", type=int, default=2, choices=range(2, 9))
-    local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 90 shards")
+    local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 70 shards")
     local.add_argument("--splits", type=int, help="about this many splits follow the first 4; by default 2 a minute")
     local.add_argument("--pool-shards", type=int, default=0, help="shards of a second pool with half of the players")
     local.add_argument("--tls", action="store_true", help="use TLS on every connection; needs openssl")
@@ -181,7 +181,10 @@ def run_local(arguments: argparse.Namespace) -> int:
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)
         settings.has_hash_tag_order = lambda: not cluster.is_first_release
         settings.has_ordered_wait = settings.has_trades = arguments.upgrade_from is None
-        settings.has_legacy_trade_sessions = arguments.rolling_upgrade_from is None
+        if arguments.rolling_upgrade_from and b" 0.3.0\n" in subprocess.check_output([first_launcher, "--version"]):
+            settings.is_earlier_router = lambda address: any(
+                router.get_address() == address and router.launcher == first_launcher for router in cluster.routers
+            )
         archive = Archive(cluster, arguments.seed, settings.duration_seconds) if arguments.backup else None
         create_driver: Callable[[Cluster, int, float, float], FaultDriver] = DRIVERS[arguments.faults]
         if arguments.upgrade_from or arguments.rolling_upgrade_from:

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,9 +122,7 @@ class SuspectPointsTest {
         WriterConflicts.resolveConflicts(archive, names.getLast(), SuspectPointsTest::isOfCopy);
 
         for (PointName name : names) {
-            assertThat(listReasons(name))
-                    .as(name.formatName())
-                    .hasSize(isOfCopy(archive.readPoint(name)) ? 1 : 0);
+            assertThat(listReasons(name)).as(name.formatName()).hasSize(isOfCopy(archive.readPoint(name)) ? 1 : 0);
         }
     }
 

@@ -30,6 +30,10 @@ public final class RespRequestParser {
     private static final short CRLF = 0x0D0A;
     private static final int INITIAL_ARGUMENT_CAPACITY = 32;
     private static final int ARGUMENT_OVERHEAD_BYTES = 24;
+
+    /** The two further references that parsing a command adds. They count in advance, because no credit can be refused for them then. */
+    private static final int ARGUMENT_COPY_BYTES = 16;
+
     private static final byte[] NO_BYTES = {};
     private static final byte[][] NO_ARGUMENTS = {};
 
@@ -72,9 +76,12 @@ public final class RespRequestParser {
         isRestricted = restricted;
     }
 
-    /** Returns the approximate heap size of the incomplete request. */
+    /** Returns the approximate heap size of the incomplete request, once it has become a command. */
     public long getBufferedBytes() {
-        return isDiscarding ? 0 : requestBytes + content.length + (long) arguments.length * ARGUMENT_OVERHEAD_BYTES;
+        long copyBytes = arguments.length > INITIAL_ARGUMENT_CAPACITY ? ARGUMENT_COPY_BYTES : 0;
+        return isDiscarding
+                ? 0
+                : requestBytes + content.length + arguments.length * (ARGUMENT_OVERHEAD_BYTES + copyBytes);
     }
 
     /** Returns about how much {@link #getBufferedBytes} grows if the parser consumes {@code inputBytes} more. */
