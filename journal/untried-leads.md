@@ -7,9 +7,7 @@ Independent model testers and fixers noted these from reading the code. None has
 | Router | A command for a down group can keep the pool's overdraft, so that a healthy group's reply above the reserve, a sixteenth of the pool, waits until that outage is reported. |
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
-| Backup | After a second copy has written, the search in `WriterConflicts` may mark the original's points between them as suspect. A forced recovery of the original after a copy has written may leave the copy's points unmarked. |
-| Backup | With an `--interval` above about 96 minutes, an idle shard's checkpoint may outlive the margin of a lifecycle rule. A segment that spans a checkpoint may keep an erased value beyond the retention. |
 
-These arguments that no fix exists await an independent attempt to refute them: [a copy that writes first](bugs/cluster-copy-writes-into-archive.md), a migration's unfenced replica,
+These arguments that no fix exists await an independent attempt to refute them:
 [a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),
 [a readmission beside a lost disk](bugs/readmission-beside-a-lost-disk.md), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).

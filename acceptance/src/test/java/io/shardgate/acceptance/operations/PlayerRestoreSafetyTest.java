@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.util.JedisClusterCRC16;
 import tools.jackson.databind.JsonNode;
 
 /** A player's restore and the feed beside a running game and an interrupted backup. */
@@ -56,6 +58,29 @@ class PlayerRestoreSafetyTest {
             assertThat(preview.get("changes")).hasSize(1);
             assertThat(preview.get("laterTrades")).singleElement().asString().contains("{bob}:gold");
         }
+    }
+
+    @Test
+    void previewNamesBothOtherPlayersOfATradeWhoShareASlot() {
+        String sharingTag = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "p" + index)
+                .filter(tag -> JedisClusterCRC16.getSlot(tag) == JedisClusterCRC16.getSlot("bob"))
+                .findFirst()
+                .orElseThrow();
+        String otherSteps = " 3 SET {bob}:gold 50 3 SET {" + sharingTag + "}:gold 50";
+        Instant time = saveGold("fay");
+        runWrite("TXN 2 DEL {fay}:gold" + otherSteps);
+        runWrite("TXN" + otherSteps + " 3 SET {fay}:gold 1");
+
+        JsonNode preview = restoreTag("fay", time, getRouterAddress(), "--dry-run")
+                .assertSuccess()
+                .parseJson();
+
+        assertThat(preview.get("laterTrades"))
+                .hasSize(2)
+                .allSatisfy(trade -> assertThat(trade.get("transaction").get("otherKeys"))
+                        .map(JsonNode::asString)
+                        .containsExactly("{bob}:gold", "{" + sharingTag + "}:gold"));
     }
 
     @Test

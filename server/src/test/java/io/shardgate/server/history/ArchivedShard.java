@@ -16,6 +16,7 @@ import io.shardgate.backup.format.SegmentName;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
@@ -42,6 +43,7 @@ final class ArchivedShard implements RecordReader {
     private final CommandEngine engine = new CommandEngine(60_000);
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     final List<StoreDifference> differences = new ArrayList<>();
+    private final List<SequenceRange> lostRanges = new ArrayList<>();
     private long sequence;
     private long firstSequence;
     private long pointNumber;
@@ -92,6 +94,14 @@ final class ArchivedShard implements RecordReader {
         }
     }
 
+    /** A forced recovery loses writes that were never archived. */
+    SequenceRange loseWrites() throws IOException {
+        lostRanges.add(new SequenceRange(sequence + 1, sequence + 1, sequence + 99));
+        sequence += 100;
+        writeCheckpoint();
+        return lostRanges.getLast();
+    }
+
     /** Begins a chain at the present sequence, with one part for each row. */
     void writeCheckpoint() throws IOException {
         firstSequence = sequence;
@@ -125,7 +135,8 @@ final class ArchivedShard implements RecordReader {
     private PointName writePoint(long number, long timeMillis, PointName.Kind kind) throws IOException {
         pointNumber = number;
         PointName name = new PointName(number, timeMillis, kind);
-        ShardChain chain = new ShardChain(0, firstSequence, sequence, List.of(), new ArchivedCheckpoint(1, 0, 0), 0);
+        ShardChain chain =
+                new ShardChain(0, firstSequence, sequence, List.copyOf(lostRanges), new ArchivedCheckpoint(1, 0, 0), 0);
         archive.writePoint(
                 name,
                 new RestorePoint(
@@ -136,7 +147,8 @@ final class ArchivedShard implements RecordReader {
                         List.of(),
                         0,
                         retention,
-                        differences));
+                        differences,
+                        List.of()));
         return name;
     }
 

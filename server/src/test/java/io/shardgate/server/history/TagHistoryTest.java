@@ -9,8 +9,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.keyspace.KeyChange;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -149,6 +152,32 @@ class TagHistoryTest {
     }
 
     @Test
+    void laterGapDoesNotHideARestoredLoss() throws IOException {
+        shard.runWrite(12_000, "SET {ann} sword");
+        shard.writePoint(20_000);
+        shard.writeChains(30_000, new ShardChain(0, 105, 105, List.of(new SequenceRange(2, 2, 99)), null, 0));
+
+        assertThat(readHistory(15_000).listMissingHistory())
+                .satisfiesExactly(
+                        cause -> assertThat(cause).contains("has since lost"),
+                        cause -> assertThat(cause).contains("lacks the writes"));
+    }
+
+    @Test
+    void writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade() throws IOException {
+        shard.writePoint(20_000);
+        SequenceRange loss = shard.loseWrites();
+        shard.writePoint(30_000);
+        assertThat(readHistory(15_000).findPossibleRepair()).isEmpty();
+
+        shard.runWrite(31_000, "DEL {ann}");
+        shard.writePoint(40_000);
+
+        assertThat(readHistory(15_000).findPossibleRepair()).get().asString().contains("from sequence=" + loss.first());
+        assertThat(readHistory(30_000).findPossibleRepair()).isEmpty();
+    }
+
+    @Test
     void liveWriteInTheLostRangeOfACopyIsNotLost() throws IOException {
         shard.writePoint(20_000);
         shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0));
@@ -191,6 +220,23 @@ class TagHistoryTest {
         assertThat(readValues(11_000)).containsExactly("gold");
         assertThat(laterWrites).extracting(DecodedWrite::isTrade).containsExactly(true, false);
         assertThat(laterWrites.getFirst().otherKeys()).containsExactly(otherKey.getBytes(UTF_8));
+    }
+
+    @Test
+    void tradeWhoseOtherSideTheArchiveLacksIsReported() throws IOException {
+        byte[] intentKey = TransactionRows.createIntentKey(Slots.computeSlot("ann".getBytes(UTF_8)), new byte[1]);
+        shard.logChanges(
+                12_000,
+                List.of(
+                        new RowChange(RowChange.Kind.DELETE, intentKey, "{bob}".getBytes(UTF_8)),
+                        new RowChange(
+                                RowChange.Kind.DELETE, RowKeys.createHeadKey("{ann}".getBytes(UTF_8)), new byte[0])));
+        shard.writePoint(20_000);
+
+        assertThat(readHistory(11_000).listMissingHistory())
+                .singleElement()
+                .asString()
+                .contains("{bob}");
     }
 
     @Test
