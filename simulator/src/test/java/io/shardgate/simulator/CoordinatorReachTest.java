@@ -13,19 +13,28 @@ import io.shardgate.simulator.runtime.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Partitions between single coordinators and one of three groups. No process knows a relay, as with release 0.3.0, so only elections help. */
+/** Partitions between single coordinators and one of three groups. Without relays, as with release 0.3.0, only elections help. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class CoordinatorReachTest {
     private final Scenario scenario = new Scenario(3, 3);
     private final Host elected = scenario.getElectedCoordinator();
     private final StorageHost primary = scenario.getPrimary(0);
     private final List<StorageHost> members = scenario.cluster.getGroupHosts(0);
 
+    @Parameter
+    private boolean hasRelays;
+
     @BeforeEach
     void startKeepAlives() {
-        scenario.network.dropMessages(Scenario.hasType(RelayMessage.class));
+        if (!hasRelays) {
+            scenario.network.dropMessages(Scenario.hasType(RelayMessage.class));
+        }
         scenario.cluster.listStorageHosts().forEach(host -> sendKeepAlives(host.getProcess()));
         scenario.submitDeposit();
     }

@@ -68,6 +68,23 @@ class GroupOutageTest {
         assertThat(listFirstWords(replies)).hasSize(400).containsOnly(errorCode);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 20000, CLUSTERDOWN", "1500, 1600, TIMEOUT"})
+    void longPipelineOfReadsWithASharedSlotWaitsOnlyOnce(long orderedTimeoutMillis, long waitMillis, String errorCode) {
+        scenario.router.killProcess();
+        scenario.router.setOrderedTimeout(orderedTimeoutMillis);
+        scenario.router.startProcess();
+        scenario.submitDeposit();
+        members.subList(0, 2).forEach(StorageHost::killProcess);
+
+        List<Reply> replies = scenario.startPipeline(IntStream.range(0, 400)
+                .mapToObj(index -> "MGET {b}:%d {p%d}:name {q%d}:level".formatted(index, index, index))
+                .toArray(String[]::new));
+        scenario.runForMillis(waitMillis);
+
+        assertThat(listFirstWords(replies)).hasSize(400).containsOnly(errorCode);
+    }
+
     @Test
     void groupThatOnlyTheCoordinatorsCannotReachKeepsServing() {
         members.forEach(scenario::cutFromCoordinators);

@@ -6,6 +6,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -73,7 +74,7 @@ class LongCommandTest {
         List<Reply> replies = new ArrayList<>();
         for (int index = 0; index < 5; index++) {
             scenario.runCommand("SET", "{t}gold", String.valueOf(index));
-            replies.add(runAttemptWithStalledWorkers("77", SLOW_READ));
+            replies.add(runAttemptWithStalledWorkers(HANDSHAKE, "77", SLOW_READ));
         }
 
         assertThat(replies.getFirst().getText()).startsWith("TRYAGAIN");
@@ -86,6 +87,19 @@ class LongCommandTest {
                             .getElement(0))
                     .hasToString("5");
         }
+    }
+
+    /** A library of 0.3.0 sends no read ID, so each attempt must see the write before it, and must be answered within the timeout. */
+    @Test
+    @ExpectedFailure("the last retry")
+    void slowCallOfAConstantlyChangingKeySucceedsWithoutAReadId() {
+        List<Reply> replies = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            scenario.runCommand("SET", "{t}gold", String.valueOf(index));
+            replies.add(runAttemptWithStalledWorkers(List.of("MULTIPLEX", "POOLS"), "", SLOW_READ));
+        }
+
+        assertThat(replies.getLast().isError()).as("the last retry").isFalse();
     }
 
     /** The long write reads a counter of another hash tag of its slot, which may change before or after the tail is freed. */
@@ -186,12 +200,12 @@ class LongCommandTest {
     }
 
     private Reply runWithStalledWorkers(String... command) {
-        return runAttemptWithStalledWorkers("", command);
+        return runAttemptWithStalledWorkers(HANDSHAKE, "", command);
     }
 
-    private Reply runAttemptWithStalledWorkers(String readId, String... command) {
+    private Reply runAttemptWithStalledWorkers(List<String> handshake, String readId, String... command) {
         List<Fault> stalls = stallWorkers();
-        Reply reply = scenario.runCall(HANDSHAKE, readId, command);
+        Reply reply = scenario.runCall(handshake, readId, command);
         stalls.forEach(Fault::endFault);
         scenario.runForMillis(1_000);
         return reply;

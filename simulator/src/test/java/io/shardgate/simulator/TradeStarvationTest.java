@@ -48,12 +48,13 @@ class TradeStarvationTest extends TradeFixture {
     }
 
     /** A node refuses a waiter after 300 ms, and its router sends it again. */
-    @Test
-    void readOfBothKeysEndsBesideTheTradesOfADistantRouter() {
-        startDistantTrades(100);
+    @ParameterizedTest
+    @CsvSource({"100,MGET GOLD ITEMS", "400,TXN 2 INCR GOLD 2 INCR ITEMS"})
+    void requestForBothKeysEndsBesideTheTradesOfADistantRouter(int delayMillis, String request) {
+        startDistantTrades(delayMillis);
 
         for (int round = 0; round < 8; round++) {
-            List<Reply> replies = scenario.startPipeline(substituteKeys("MGET GOLD ITEMS"));
+            List<Reply> replies = scenario.startPipeline(substituteKeys(request));
             scenario.runForMillis(1_900);
             assertThat(replies).singleElement().matches(reply -> !reply.isError());
         }

@@ -261,7 +261,7 @@ class WrongClockTest {
 
     /** The coordinators' correct clocks admit the ID even before the correction, and the step of one clock must not end that. */
     @ParameterizedTest
-    @CsvSource({"2,true", "2,false", "24,true"})
+    @CsvSource({"2,true", "2,false", "24,true", "24,false"})
     void correctingOnlyTheRouterRestoresWrites(long offsetHours, boolean isWrongAtCreation) {
         Consumer<SimulatedCluster> setWrongClocks = cluster -> {
             setClocks(cluster.listStorageHosts(), -offsetHours * 60 * MINUTE_MILLIS);

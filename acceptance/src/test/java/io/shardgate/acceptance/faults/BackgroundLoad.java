@@ -82,10 +82,12 @@ public final class BackgroundLoad implements AutoCloseable {
         }
     }
 
-    /** See {@link FeatureLoad#expectForcedRecovery}. */
-    void expectForcedRecovery() {
-        if (features != null) {
-            features.expectForcedRecovery();
+    /** See {@link FeatureLoad#runForcedRecovery}. */
+    void runForcedRecovery(Runnable recovery) {
+        if (features == null) {
+            recovery.run();
+        } else {
+            features.runForcedRecovery(recovery);
         }
     }
 

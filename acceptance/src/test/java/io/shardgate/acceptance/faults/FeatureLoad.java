@@ -47,6 +47,7 @@ final class FeatureLoad implements AutoCloseable {
     private final AtomicBoolean isRefusalAllowed = new AtomicBoolean();
     private final FutureTask<Boolean> tradeTask = new FutureTask<>(this::runTrades);
     private final List<RunningCommand> splitCommands = new ArrayList<>();
+    private volatile int lastRefusableTradeIndex = Integer.MAX_VALUE;
     private volatile boolean isStopped;
 
     FeatureLoad(ClusterFixture cluster) throws IOException {
@@ -68,9 +69,14 @@ final class FeatureLoad implements AutoCloseable {
         assertNoFailure();
     }
 
-    /** A participant's entry is open-ended until its next read, so a forced recovery may refuse that one read, although it keeps the trade. */
-    void expectForcedRecovery() {
+    /**
+     * Allows for a known issue: a forced recovery that keeps a trade still refuses the next read of its participant. Only one read may be
+     * refused, and only for a trade that began before {@code recovery} returned.
+     */
+    void runForcedRecovery(Runnable recovery) {
         isRefusalAllowed.set(true);
+        recovery.run();
+        lastRefusableTradeIndex = tradeCount.get();
     }
 
     /** The split races with the moves and with the caller's next fault, so it may be refused. */
@@ -140,7 +146,9 @@ final class FeatureLoad implements AutoCloseable {
         try {
             assertWallet(session, walletIndex);
         } catch (ShardgateException error) {
-            if (!error.getErrorCode().equals("BADTOKEN") || !isRefusalAllowed.getAndSet(false)) {
+            if (!error.getErrorCode().equals("BADTOKEN")
+                    || tradeCount.get() > lastRefusableTradeIndex
+                    || !isRefusalAllowed.getAndSet(false)) {
                 throw error;
             }
             assertWallet(session, walletIndex);

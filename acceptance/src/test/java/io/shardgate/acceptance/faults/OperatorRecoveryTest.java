@@ -63,9 +63,8 @@ class OperatorRecoveryTest {
                     .allMatch(node -> node.get("running").asBoolean()));
             assertThat(status.at("/groups/0/serving").asBoolean()).isFalse();
 
-            load.expectForcedRecovery();
-            cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
-                    .assertSuccess();
+            load.runForcedRecovery(() -> cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
+                    .assertSuccess());
             load.waitForRecovery();
 
             load.stopAndVerify();
