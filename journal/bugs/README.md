@@ -4,6 +4,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Sessions and request IDs
 
+- [A stored reply from a cut-off router hides a lost part (open)](stale-router-hides-lost-part.md)
 - [A client without `TRANSACTIONS` missed its own trade](call-without-transactions-misses-trade.md)
 - [A cancellation on a deposed primary moved a session back in time](cancellation-rewinds-session.md)
 - [Folding as the protocol page said corrupted an entry](documented-fold-corrupts-entry.md)

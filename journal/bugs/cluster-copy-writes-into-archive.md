@@ -39,3 +39,6 @@ inconsistent points, as the original would. No peer was run, because Valkey has 
 when every group answers. One listing every 30 s. The two commands are also needed after all directories were moved at once, and a point has about 10 bytes more for each member.
 
 **Tests.** `CopiedClusterBackupTest`, `FirstWritingCopyTest` (`restoredCloneAddsNoPointToTheOriginalsArchive` for the safe procedure), `SuspectPointsTest`, `BackupContinuityTest.backupStopsBehindANewPointOfAnotherCopy` and `ArchiveRestoreCommandTest`.
+
+**Review.** An independent model confirmed the limit for clones of whole volumes. It refuted it below level 5, where the birth times differ and only the point's format omits them, and without birth times, where
+the change time of an untouched file differs. Those two cases are open.
