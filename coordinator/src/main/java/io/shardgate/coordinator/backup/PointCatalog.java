@@ -2,25 +2,32 @@ package io.shardgate.coordinator.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.backup.MissingPoints;
 import io.shardgate.backup.Retention;
+import io.shardgate.backup.SuspectPoints;
 import io.shardgate.backup.WriterConflicts;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.DamagedArchiveException;
+import io.shardgate.backup.format.LastPoint;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +39,11 @@ final class PointCatalog {
     private static final long MAX_EXPIRY_INTERVAL_MILLIS = 600_000;
     private static final long CONFLICT_POLL_INTERVAL_MILLIS = 30_000;
 
-    private record Listing(List<PointName> names, @Nullable RestorePoint lastPoint) {}
+    private record Listing(
+            List<PointName> names,
+            @Nullable RestorePoint lastPoint,
+            List<StoreDifference> differences,
+            long recordedNumber) {}
 
     private final BackupContext context;
     private final Runnable changeListener;
@@ -40,8 +51,16 @@ final class PointCatalog {
     /** The known points with the last number, and the later ones whose writes may have taken effect. */
     private final Set<PointName> recentNames = new HashSet<>();
 
+    /** Those of the members that have answered under these settings. */
+    private final Set<Long> directoryBirthTimes = new LinkedHashSet<>();
+
+    private List<StoreDifference> knownDifferences = List.of();
     private @Nullable RestorePoint lastPoint;
     private @Nullable PointName lastName;
+
+    /** That of the newest point at the load, even if it was deleted. Using it again would hide the deletion. */
+    private long recordedNumber;
+
     private long earliestMillis;
     private long latestMillis;
     private boolean hasOwnRestorePoint;
@@ -67,6 +86,8 @@ final class PointCatalog {
                 PointCatalog::readListing,
                 listing -> {
                     lastPoint = listing.lastPoint();
+                    knownDifferences = listing.differences();
+                    recordedNumber = listing.recordedNumber();
                     listing.names().forEach(this::recordName);
                     if (findContinuedPoint().isPresent() && latestMillis > 0) {
                         progressMillis = context.getMillis()
@@ -95,14 +116,24 @@ final class PointCatalog {
             return "point=" + context.lastPointName
                     + " is of another run of the backup, and some group or shard has no serving primary";
         }
-        return findContinuedPoint()
-                        .or(() -> newerPoint)
-                        .filter(cut::lacksWritesOf)
-                        .isEmpty()
-                ? ""
-                : "point=" + context.lastPointName + " has writes that this cluster has never had, so a copy of its"
-                        + " directories has run, or they were copied back. In a copy, run 'backup stop'. In the"
-                        + " original, stop any copy, and run 'backup stop' and 'backup start'";
+        Optional<RestorePoint> previous = findContinuedPoint().or(() -> newerPoint);
+        if (previous.filter(cut::lacksWritesOf).isPresent()) {
+            return "point=" + context.lastPointName + " has writes that this cluster has never had, so a copy of its"
+                    + " directories has run, or they were copied back. In a copy, run 'backup stop'. In the"
+                    + " original, stop any copy, and run 'backup stop' and 'backup start'";
+        } else if (previous.filter(this::isOfOtherDirectories).isPresent()) {
+            return "point=" + context.lastPointName + " is from other data directories than those of the members that"
+                    + " answer, so this cluster may be a copy. In a copy, run 'backup stop'. In the original, or if the"
+                    + " cluster has moved for good, run 'backup stop' and 'backup start'";
+        }
+        return "";
+    }
+
+    /** {@code birthTimeNanos} is that of a member's data directory, or 0. */
+    void recordDirectory(long birthTimeNanos) {
+        if (birthTimeNanos != 0) {
+            directoryBirthTimes.add(birthTimeNanos);
+        }
     }
 
     /**
@@ -128,7 +159,26 @@ final class PointCatalog {
     }
 
     List<StoreDifference> listKnownDifferences() {
-        return lastPoint == null ? List.of() : lastPoint.differences();
+        return knownDifferences;
+    }
+
+    private boolean isOfOtherDirectories(RestorePoint point) {
+        return !point.directoryBirthTimes().isEmpty()
+                && Collections.disjoint(directoryBirthTimes, point.directoryBirthTimes());
+    }
+
+    /** Keeps the directories of absent members, up to a bound. */
+    private List<Long> listDirectoryBirthTimes() {
+        if (context.coordinator.writer.getFormatLevel() < FormatLevels.ARCHIVED_DIRECTORIES) {
+            return List.of();
+        }
+        return Stream.concat(
+                        directoryBirthTimes.stream(),
+                        findContinuedPoint().stream().flatMap(point -> point.directoryBirthTimes().stream()))
+                .distinct()
+                .limit(directoryBirthTimes.size()
+                        + 3L * context.state.getGroups().size())
+                .toList();
     }
 
     /** Returns the last point if it has another backupId, and a settings version from after this backup's start. */
@@ -146,8 +196,10 @@ final class PointCatalog {
             Runnable callback,
             Consumer<String> failureCallback) {
         PointName previous = lastName;
-        PointName name =
-                new PointName(previous == null ? 1 : previous.number() + 1, Math.max(1, cut.timeMillis()), kind);
+        PointName name = new PointName(
+                Math.max(recordedNumber, previous == null ? 0 : previous.number()) + 1,
+                Math.max(1, cut.timeMillis()),
+                kind);
         RestorePoint point = new RestorePoint(
                 context.settings.backupId(),
                 context.coordinator.writer.getFormatLevel(),
@@ -158,7 +210,8 @@ final class PointCatalog {
                         .toList(),
                 lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber(),
                 getRetentionRule(),
-                cut.mergeDifferences(listKnownDifferences()));
+                cut.mergeDifferences(knownDifferences),
+                listDirectoryBirthTimes());
         boolean isStarting = lastPoint != null
                 && findContinuedPoint().isEmpty()
                 && findPointOfNewerBackup().isEmpty();
@@ -172,7 +225,7 @@ final class PointCatalog {
                             WriterConflicts.resolveConflicts(archive, requireNonNull(previous), cut::lacksWritesOf);
                         }
                         archive.writePoint(name, point);
-                        archive.recordLastPoint(name);
+                        archive.recordLastPoint(name, point.differences());
                     }
                     return isContinuous;
                 },
@@ -183,6 +236,7 @@ final class PointCatalog {
                         return;
                     }
                     lastPoint = point;
+                    knownDifferences = point.differences();
                     conflictProblem = isStarting ? "" : conflictProblem;
                     recordName(name);
                     if (name.isConsistent()) {
@@ -234,16 +288,22 @@ final class PointCatalog {
 
     /** A damaged last point must not stop the backup, which then continues from new checkpoints. */
     private static Listing readListing(ClusterArchive archive) throws IOException {
+        long recordedNumber = MissingPoints.findIntactRecord(archive)
+                .map(LastPoint::getNumber)
+                .orElse(0L);
         List<PointName> names = archive.listPoints();
         if (names.isEmpty()) {
             // Release 0.3.0 wrote the marker without it.
             archive.createDirectory();
         }
+        List<StoreDifference> differences = List.of();
         try {
-            return new Listing(names, names.isEmpty() ? null : archive.readPoint(names.getLast()));
+            differences = SuspectPoints.readKnownDifferences(archive, names);
+            return new Listing(
+                    names, names.isEmpty() ? null : archive.readPoint(names.getLast()), differences, recordedNumber);
         } catch (DamagedArchiveException e) {
             LOGGER.warn("the backup continues from new checkpoints: {}", e.getMessage());
-            return new Listing(names, null);
+            return new Listing(names, null, differences, recordedNumber);
         }
     }
 

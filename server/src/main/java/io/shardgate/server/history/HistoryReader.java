@@ -15,8 +15,11 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.UnknownPoolException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,9 @@ public final class HistoryReader {
     private @Nullable FeedPosition skippedPosition;
 
     private DeliveredHomes deliveredHomes = new DeliveredHomes();
+
+    /** For a point whose read has failed, the shards that have had their turn. */
+    private final Map<PointName, Set<Integer>> finishedShardIds = new HashMap<>();
 
     /** The point that is being read. */
     private @Nullable RestorePoint currentPoint;
@@ -283,7 +289,9 @@ public final class HistoryReader {
                 feed.readChain(name, chain);
             }
         }
-        new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null).deliverWrites();
+        new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null)
+                .deliverWrites(finishedShardIds.computeIfAbsent(name, _ -> new HashSet<>()));
+        finishedShardIds.clear();
         if (replayedPosition != null && replayedPosition.isInPoint(name)) {
             throw new DamagedArchiveException("the archive has no write at position=" + replayedPosition.formatText());
         }

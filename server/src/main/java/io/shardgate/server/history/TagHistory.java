@@ -40,9 +40,11 @@ public final class TagHistory implements HistoryReader.Listener {
     private final UploaderClockCheck clockCheck;
     private final ArchivedRows rows;
     private final HistoryReader reader;
+    private final TradeSides sides;
     private final Consumer<DecodedWrite> laterWriteListener;
     private final List<SequenceRange> lostRanges = new ArrayList<>();
     private boolean hasLaterWrite;
+    private long lastLaterSequence;
     private @Nullable String laterGap;
     private List<String> laterConflicts = List.of();
 
@@ -73,6 +75,7 @@ public final class TagHistory implements HistoryReader.Listener {
             throw new IOException("the checkpoint of shardId=" + baseChain.shardId()
                     + " has rows of release 0.1.0, which only the restore of a cluster reads");
         }
+        sides = new TradeSides(archive, baseName, basePoint);
         reader = HistoryReader.startAfterPoint(archive, names, baseName, tag, this);
     }
 
@@ -87,19 +90,38 @@ public final class TagHistory implements HistoryReader.Listener {
         return reader.getSequence(shardId) >= sequence;
     }
 
+    /** Returns each reason for which the later writes may not name every trade whose sides a restore separates. */
+    public List<String> listMissingHistory() {
+        return Stream.of(findRestoredLoss(), findLaterGap(), findPossibleRepair(), sides.findMissingSide())
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
     /** Describes the first range of writes after the time that the archive lacks, or may have from another copy of the cluster. */
     public Optional<String> findLaterGap() {
         return Optional.ofNullable(laterGap).or(() -> laterConflicts.stream().findFirst());
     }
 
     /** Describes the first range of undone writes that the keys at the time may have. The other sides of its trades are not restored. */
-    public Optional<String> findRestoredLoss() {
+    Optional<String> findRestoredLoss() {
         return lostRanges.stream()
                 .filter(range -> range.first() <= rows.getSequence())
                 .findFirst()
                 .map(range -> "the shard has since lost its writes from sequence=" + range.first()
                         + ", and the state at time=" + time + " has those up to sequence=" + rows.getSequence()
                         + "; 'changes --tag' lists the trades among them");
+    }
+
+    /**
+     * Describes the first loss that a later write of the tag follows. That write may repair a half-done trade, which the archive
+     * lacks if the tag's part was lost before its upload.
+     */
+    Optional<String> findPossibleRepair() {
+        return lostRanges.stream()
+                .filter(range -> range.last() < lastLaterSequence)
+                .findFirst()
+                .map(range -> "the shard has since lost its writes from sequence=" + range.first()
+                        + ", so a later write may be the repair of a trade that 'cluster check-trades' had listed");
     }
 
     /** Returns whether a forced recovery has undone the later write with {@code sequence}. The loss of a copy of the cluster may cover live writes. */
@@ -162,7 +184,8 @@ public final class TagHistory implements HistoryReader.Listener {
             if (!entryTime.isExact()) {
                 clockCheck.checkLaterWrite(entry);
             }
-            laterWriteListener.accept(write);
+            lastLaterSequence = entry.sequence();
+            laterWriteListener.accept(sides.addSharingTags(position, write));
         }
     }
 
