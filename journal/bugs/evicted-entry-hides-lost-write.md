@@ -20,7 +20,7 @@ A stored reply can show a write that was lost before the session began. If the r
 The same summary ends a suspected bug: a library's first call to a new pool carried no entry, although its imported token had one.
 
 **Cost.** 14 bytes of a token's capacity. A session that has evicted a shard gets one `BADTOKEN` from any recovery of a shard without an entry, even one that it has never used. A merge drops the entries that such a token lacks.
-Beside a coordinator of 0.3.0, the time is unknown, so past recoveries and restores count too. Release 0.2.0 refuses a token with a summary. A recovery below level 4 has no time, and is not covered.
+Beside a coordinator of 0.3.0, the time is unknown, so past recoveries and restores count too. Release 0.2.0 refuses a token with a summary. A recovery below level 4 has no time, and is not covered (`EvictedEntryBeforeUpgradeTest`, an expected failure).
 
 **Test.** `TradeRecoveryTest`, `SessionTokenTest`, `EarlierClientTest.summaryOfACallIsRefusedOnlyByALaterRecovery`, `clients/testdata/call-scenarios.txt`.
 

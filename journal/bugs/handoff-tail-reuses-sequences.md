@@ -13,4 +13,4 @@ A field in `Activate` would have needed level 5 in the target's group, and write
 
 **Test.** `HandoffTailRecoveryTest`. A first version passed without the fix, because a router knew the commit, and because the target's log still had the imported write.
 
-**Review.** Below level 5, an independent model found no fix: the survivor's log is the same whether or not a target of 0.3.0 has reused the sequence. No test runs that case, so it is a known issue and no limit.
+**Review.** Below level 5, an independent model found no fix: the survivor's log is the same whether or not a target of 0.3.0 has reused the sequence. No test runs both cases, so it is a known issue and no limit. `HandoffTailBeforeUpgradeTest` is an expected failure.

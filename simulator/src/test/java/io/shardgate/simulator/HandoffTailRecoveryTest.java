@@ -5,14 +5,11 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
-import io.shardgate.simulator.cluster.ClusterSettings;
-import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -21,34 +18,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The only surviving disk of group 0 ends in an uncommitted Handoff and one later write, and the appointments are lost. Shard 0 has since been
- * written in group 1, and has moved back.
- */
-class HandoffTailRecoveryTest extends RecoveryFixture {
-    private final StorageHost source = scenario.getPrimary(0);
-    private final String tailKey = key + ":tail";
-
+class HandoffTailRecoveryTest extends HandoffTailFixture {
     HandoffTailRecoveryTest() {
-        ClusterSettings defaults = ClusterSettings.createDefault(2, 2, 2);
-        StorageLimits limits = new StorageLimits(3_600_000, 1 << 24, 1 << 20, 1 << 20, 20_000, 1 << 26);
-        super(new Scenario(1, defaults.withBehavior(defaults.timing(), defaults.disk(), limits)));
+        super(FormatLevels.MAX_SUPPORTED);
     }
 
     @Test
     void logOfTheTargetContinuesAWriteThatFollowedTheHandoff() {
-        Fault commitDelay = scenario.appendUncommittedHandoff();
-        List<Reply> replies = scenario.startPipeline("SESSION NEW REQID tail SET " + tailKey + " 1");
-        scenario.runForMillis(10);
-        commitDelay.endFault();
-        String tailToken = scenario.awaitFirst(replies).getElement(0).getText();
-        DiskImage oldImage = source.getImage().createCopy();
-
-        String token = writeOnTargetAndRecover(oldImage);
+        List<String> tokens = recoverWithCommittedTail();
 
         assertThat(scenario.runCommand("MGET", tailKey, key)).hasToString("[1, 1]");
-        assertThat(readValue(tailToken)).isEqualTo("1");
-        assertThat(readValue(token)).isEqualTo("1");
+        assertThat(tokens).map(this::readValue).containsExactly("1", "1");
     }
 
     @ParameterizedTest
@@ -78,33 +58,5 @@ class HandoffTailRecoveryTest extends RecoveryFixture {
         assertThat(scenario.runCommand("GET", key)).hasToString("1");
         assertThat(scenario.runCommand("GET", tailKey).isNull()).isTrue();
         assertThat(readValue(token)).isEqualTo("1");
-    }
-
-    /** Returns the token of the write. */
-    private String writeOnTargetAndRecover(DiskImage oldImage) {
-        scenario.awaitMove(1);
-        assertThat(scenario.fetchShard(0).groupId()).isEqualTo(1);
-        discardImportedWrites();
-        String token = incrementCounter();
-        scenario.completeMove(0, 0);
-        scenario.runForMillis(5_000);
-        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
-        members.forEach(host -> host.replaceImage(host.equals(source) ? oldImage : new DiskImage()));
-        // A router would know a commit that proves the surviving log.
-        scenario.cluster.getRouters().forEach(Host::killProcess);
-        deleteAppointments();
-        members.forEach(Host::startProcess);
-        scenario.cluster.getRouters().forEach(Host::startProcess);
-        scenario.runForMillis(5_000);
-        runRecovery(new RecoverGroup(0));
-        return token;
-    }
-
-    private void discardImportedWrites() {
-        String otherKey = scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":save";
-        for (int index = 0; index < 40; index++) {
-            scenario.runCommand("SET", otherKey, index + "x".repeat(2_000));
-        }
-        scenario.runForMillis(30_000);
     }
 }

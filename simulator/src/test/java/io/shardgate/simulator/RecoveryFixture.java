@@ -21,6 +21,7 @@ import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** A cluster with one counter in shard 0, whose groups lose disks and are recovered. */
 abstract class RecoveryFixture {
@@ -33,7 +34,11 @@ abstract class RecoveryFixture {
     }
 
     RecoveryFixture(int groupCount, int shardCount, int formatLevel) {
-        this(new Scenario(1, ClusterSettings.createDefault(groupCount, 2, shardCount), cluster -> {
+        this(ClusterSettings.createDefault(groupCount, 2, shardCount), formatLevel);
+    }
+
+    RecoveryFixture(ClusterSettings settings, int formatLevel) {
+        this(new Scenario(1, settings, cluster -> {
             // A cluster starts above level 3 only if no process supports a later level than the coordinators.
             int nodeLevel = Math.max(formatLevel, FormatLevels.UNIQUE_SEQUENCES);
             cluster.getHosts().forEach(host -> host.setMaxFormatLevel(nodeLevel));
@@ -130,6 +135,31 @@ abstract class RecoveryFixture {
 
     final String readValue(String token) {
         return readCounter(token).getElement(1).getText();
+    }
+
+    /** Returns the token from {@code write}, whose changes in shard 0 a forced recovery has lost. */
+    final String loseWrite(Supplier<String> write) {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        String token = write.get();
+        recoverFrom(survivor, lag);
+        return token;
+    }
+
+    /** A router raises these entries in the same way, in a cluster with that many shards. */
+    static String evictEntries(String text) {
+        SessionToken token = SessionToken.parseToken(text.getBytes(UTF_8));
+        for (int shardId = 2; shardId < 200; shardId++) {
+            token = token.raiseEntry(shardId, 1);
+        }
+        return token.toString();
+    }
+
+    final void assertWriteIsLostAndRefused(String token) {
+        assertThat(readCounter("NEW").getElement(1).isNull()).isTrue();
+        assertThat(readCounter(token))
+                .as("the read with the token of a lost write")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
     static long getSequence(String token) {

@@ -1,17 +1,16 @@
 package io.shardgate.simulator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.protocol.FoldedSequences;
-import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -236,6 +235,26 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    @ExpectedFailure("the read after the eviction")
+    void evictedParticipantOfAStoredReplyIsRefusedIfItsRouterMissedTheFirstRecovery() {
+        Fault partition = scenario.network.dropMessages(Scenario.hasReceiver(scenario.router)
+                .and(envelope -> scenario.cluster.getCoordinators().contains(envelope.sender())));
+        loseParticipantPart();
+        Reply firstRead = scenario.awaitResult(callback -> RouterConnection.sendSingleCommand(
+                scenario.cluster.getRouters().getLast(), List.of("SESSION", "NEW", "GET", otherKey), callback));
+        String token = scenario.runCommand("SESSION", firstRead.getElement(0).getText(), "GETREPLY", otherKey, "trade")
+                .getElement(0)
+                .getText();
+        partition.endFault();
+        scenario.runForMillis(5_000);
+        assertWriteIsLostAndRefused(token);
+
+        assertThat(readCounter(evictEntries(token)))
+                .as("the read after the eviction")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
+    @Test
     void tokenOfARetriedWriteIsRefusedIfThatWasLost() {
         String token = loseWrite(() -> {
             runOrder();
@@ -274,37 +293,12 @@ class TradeRecoveryTest extends RecoveryFixture {
                 .isFalse();
     }
 
-    /** Returns the token from {@code write}, whose changes in shard 0 a forced recovery has lost. */
-    private String loseWrite(Supplier<String> write) {
-        StorageHost survivor = scenario.getAsyncFollower(0);
-        Fault lag = stopReplicationTo(survivor);
-        String token = write.get();
-        recoverFrom(survivor, lag);
-        return token;
-    }
-
-    /** A router raises these entries in the same way, in a cluster with that many shards. */
-    private static String evictEntries(String text) {
-        SessionToken token = SessionToken.parseToken(text.getBytes(UTF_8));
-        for (int shardId = 2; shardId < 200; shardId++) {
-            token = token.raiseEntry(shardId, 1);
-        }
-        return token.toString();
-    }
-
     private void loseParticipantPart() {
         loseWrite(() -> {
             String token = runTrade("NEW", key);
             scenario.runForMillis(2_000);
             return token;
         });
-    }
-
-    private void assertWriteIsLostAndRefused(String token) {
-        assertThat(readCounter("NEW").getElement(1).isNull()).isTrue();
-        assertThat(readCounter(token))
-                .as("the read with the token of a lost write")
-                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
     private String runOrder() {
