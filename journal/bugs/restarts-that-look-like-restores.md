@@ -73,4 +73,4 @@ Seed 5109321 at adc595ef is the same kind of limit: two restarted members beside
 runs `group recover` there, as `status` advises (`UnattendedResumeTest.forcedRecoveryKeepsTheWritesOfDisksThatOldMetadataLacks`).
 
 **Review of seed 5109321.** An independent model confirmed that the group must wait: if one member is cut off, the others commit in a later term, one of them and the metadata return to snapshots, and the third
-loses its disk, the reports are the same. Nothing shows that it needs `group recover` instead of `group resume`, so that part is a known issue.
+loses its disk, the reports are the same. Nothing shows that it needs `group recover` instead of `group resume`, so that part is a known issue (`UnattendedResumeTest.operatorResumesAGroupWhoseDisksOldMetadataLacks`).

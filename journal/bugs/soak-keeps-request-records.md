@@ -16,6 +16,6 @@ In one run at 600 operations/s on four shared cores, with 36 kills and 67 pauses
 **Still open.** That run failed on one node's disk use, which rose from 162 to 196 MiB. Its stores had every receipt of a trade since the start. `ReceiptRetention` frees none for 30 minutes after an election, because a forced recovery
 may have ended just before it. A fix needs the time of the last recovery in the metadata; it was not built.
 
-**Tests.** `tools/soak.py`. `HalfDoneTradeTest.receiptsAreDiscardedAlthoughACoordinatorWasElectedMeanwhile` is the expected failure.
+**Tests.** `tools/soak.py`. `WrongClockTest.expiredRecordIsFreedAlthoughEachMemberRestartsEverySixMinutes` is the expected failure for request records. `HalfDoneTradeTest.receiptsAreDiscardedAlthoughACoordinatorWasElectedMeanwhile` is the expected failure.
 
 **Review.** An independent model found that the changed kills excuse unbounded growth under frequent restarts, although the product is unchanged. The soak has its former workload again, and the bug is open.

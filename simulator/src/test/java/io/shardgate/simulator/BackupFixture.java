@@ -51,9 +51,12 @@ abstract class BackupFixture {
     BackupFixture(ClusterSettings settings, int formatLevel) {
         cluster = new SimulatedCluster(context, settings);
         router = cluster.getRouters().getFirst();
-        cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(formatLevel));
+        // A cluster starts above level 3 only if no process supports a later level than the coordinators.
+        List<? extends Host> limitedHosts =
+                formatLevel >= FormatLevels.UNIQUE_SEQUENCES ? cluster.getHosts() : cluster.getCoordinators();
+        limitedHosts.forEach(host -> host.setMaxFormatLevel(formatLevel));
         cluster.createCluster();
-        cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
+        limitedHosts.forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
         cluster.waitUntilHealthy();
         runForSeconds(2);
         assertThat(runCommand("SET", KEY, "saved")).isEqualTo("OK");

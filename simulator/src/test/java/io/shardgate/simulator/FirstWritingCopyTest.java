@@ -3,12 +3,11 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ArchiveVerifier;
-import io.shardgate.backup.SuspectPoints;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.simulator.archive.SimulatedArchive;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Host;
 import java.io.IOException;
@@ -16,9 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A copy of the directories of a stopped cluster runs and writes before the original starts again. */
-class FirstWritingCopyTest extends BackupFixture {
-    private static final AdminCommand START =
-            new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, 3_600_000, 1_000_000);
+class FirstWritingCopyTest extends ClusterCopyFixture {
+    FirstWritingCopyTest() {
+        super(FormatLevels.MAX_SUPPORTED);
+    }
 
     @Test
     void pointsOfTheCopyAreSuspectAndStaySoAfterTheOriginalRestartsItsBackup() throws IOException {
@@ -119,31 +119,11 @@ class FirstWritingCopyTest extends BackupFixture {
         assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems()).isEmpty();
     }
 
-    private ClusterArchive startBackup() {
-        cluster.runCommand(START, AdminResult.Done.class);
-        runForSeconds(3);
-        return new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
-    }
-
     private void assertBackupContinuesAfterARestart(ClusterArchive archive) throws IOException {
         stopServers();
         long lastNumber = archive.listPoints().getLast().number();
         startServers();
         runForSeconds(3);
         assertThat(archive.listPoints(lastNumber + 1)).anyMatch(PointName::isConsistent);
-    }
-
-    private static List<String> listSuspectReasons(ClusterArchive archive, PointName name) throws IOException {
-        return SuspectPoints.listReasons(archive, name, archive.readPoint(name).shards());
-    }
-
-    private void runFromFiles(Backup files, String value) {
-        copyFilesBack(files);
-        router.killProcess();
-        cluster.getHosts().forEach(Host::startProcess);
-        runForSeconds(15);
-        assertThat(runCommand("SET", KEY, value)).isEqualTo("OK");
-        runForSeconds(15);
-        stopServers();
     }
 }

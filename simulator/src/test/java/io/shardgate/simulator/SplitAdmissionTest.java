@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.message.AdminMessage;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -43,23 +41,7 @@ class SplitAdmissionTest extends SplitFixture {
 
     @Test
     void pinPreventsTheSplitWhoseSwitchAFormerCoordinatorHasRequested() {
-        Predicate<Envelope> isSwitchRequest =
-                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
-        Host former = scenario.getElectedCoordinator();
-        // The first delivery makes the members prepare the children again.
-        Fault repetition = scenario.network.replayMessages(isSwitchRequest);
-        Fault switchDelay = scenario.network.holdMessages(isSwitchRequest);
-        scenario.cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
-        scenario.runUntilSent(isSwitchRequest);
-        scenario.cluster.runCommand(new AdminCommand.SetBalancer(false), AdminResult.Balancer.class);
-        scenario.network.dropMessages(Scenario.hasType(AdminMessage.class).and(Scenario.hasReceiver(former)));
-        scenario.cluster.getMetadata().deposeLeader(20 * Durations.SECOND);
-
-        scenario.cluster.runCommand(new AdminCommand.PinShard(0), AdminResult.Done.class);
-        switchDelay.endFault();
-        scenario.runForMillis(300);
-        repetition.endFault();
-        scenario.runForMillis(30_000);
+        pinShardAfterSwitchRequestOfFormerCoordinator();
 
         assertThat(fetchShardIds()).containsExactly(0);
         assertThat(scenario.cluster.getMetadata().copyContents()).doesNotContainKey("split-switch-0");

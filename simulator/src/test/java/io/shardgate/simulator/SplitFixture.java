@@ -1,11 +1,20 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.message.AdminMessage;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A cluster of two groups and one root shard, with a key in each half of that shard. */
 abstract class SplitFixture extends RecoveryFixture {
@@ -22,6 +31,31 @@ abstract class SplitFixture extends RecoveryFixture {
 
     SplitFixture() {
         super(2, 1);
+    }
+
+    SplitFixture(int formatLevel) {
+        super(2, 1, formatLevel);
+    }
+
+    /** Delivers a deposed coordinator's request for the switch of shard 0 after its successor has pinned that shard. */
+    final void pinShardAfterSwitchRequestOfFormerCoordinator() {
+        Predicate<Envelope> isSwitchRequest =
+                envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
+        Host former = scenario.getElectedCoordinator();
+        // The first delivery makes the members prepare the children again.
+        Fault repetition = scenario.network.replayMessages(isSwitchRequest);
+        Fault switchDelay = scenario.network.holdMessages(isSwitchRequest);
+        scenario.cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
+        scenario.runUntilSent(isSwitchRequest);
+        scenario.cluster.runCommand(new AdminCommand.SetBalancer(false), AdminResult.Balancer.class);
+        scenario.network.dropMessages(Scenario.hasType(AdminMessage.class).and(Scenario.hasReceiver(former)));
+        scenario.cluster.getMetadata().deposeLeader(20 * Durations.SECOND);
+
+        scenario.cluster.runCommand(new AdminCommand.PinShard(0), AdminResult.Done.class);
+        switchDelay.endFault();
+        scenario.runForMillis(300);
+        repetition.endFault();
+        scenario.runForMillis(30_000);
     }
 
     /** Returns the new token. */

@@ -176,9 +176,32 @@ class UnattendedResumeTest {
         scenario.runForMillis(30_000);
     }
 
-    /** Two restarted members beside a lost disk confirm no epoch, and the metadata lists neither of their disks. */
     @Test
     void forcedRecoveryKeepsTheWritesOfDisksThatOldMetadataLacks() {
+        restoreMetadataThatLacksBothRemainingDisks();
+        assertThat(scenario.fetchGroup(0).problem()).contains("group recover").doesNotContain("group resume");
+
+        scenario.cluster.runCommand(new RecoverGroup(0), AdminResult.Done.class);
+
+        assertGroupServes();
+        assertThat(scenario.runCommand("GET", "key")).hasToString("value");
+    }
+
+    @Test
+    @ExpectedFailure("the result of group resume")
+    void operatorResumesAGroupWhoseDisksOldMetadataLacks() {
+        restoreMetadataThatLacksBothRemainingDisks();
+
+        AdminResult result = scenario.awaitResult(callback ->
+                scenario.cluster.getAdmin().sendCommand(new ResumeGroups(List.of(0)), 30 * SECOND, callback));
+
+        assertThat(result).as("the result of group resume").isInstanceOf(AdminResult.Done.class);
+        assertGroupServes();
+        assertThat(scenario.runCommand("GET", "key")).hasToString("value");
+    }
+
+    /** Two restarted members beside a lost disk confirm no epoch, and the metadata lists neither of their disks. */
+    private void restoreMetadataThatLacksBothRemainingDisks() {
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
         primary.cutPower();
         StorageHost spare = scenario.cluster.addStorageHost(0);
@@ -195,12 +218,6 @@ class UnattendedResumeTest {
         scenario.cluster.getMetadata().restoreContents(oldMetadata);
         startBeforeElection(scenario.cluster.getHosts());
         scenario.runForMillis(10_000);
-        assertThat(scenario.fetchGroup(0).problem()).contains("group recover").doesNotContain("group resume");
-
-        scenario.cluster.runCommand(new RecoverGroup(0), AdminResult.Done.class);
-
-        assertGroupServes();
-        assertThat(scenario.runCommand("GET", "key")).hasToString("value");
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -322,6 +323,36 @@ class WrongClockTest {
         sendWhileFollowersAreDown(requestId, hasExpiry);
 
         assertIncrements(requestId);
+    }
+
+    @Test
+    void expiredRecordIsFreedWithoutRestarts() {
+        checkExpiredRecordIsFreed(false);
+    }
+
+    @Test
+    @ExpectedFailure("the request record is freed after its retention")
+    void expiredRecordIsFreedAlthoughEachMemberRestartsEverySixMinutes() {
+        checkExpiredRecordIsFreed(true);
+    }
+
+    /** Runs for 24 minutes, of which the record's retention and batch cover at most 7. */
+    private void checkExpiredRecordIsFreed(boolean hasRestarts) {
+        String requestId = createRequestId(-59 * MINUTE_MILLIS);
+        assertIncrements(requestId);
+        assertThat(scenario.runCommand("GETREPLY", key, requestId).getElement(0).getText())
+                .isEqualTo("1");
+
+        for (int round = 0; round < 12; round++) {
+            checkWritesUntil(getTrueTimeMillis() + 2 * MINUTE_MILLIS);
+            if (hasRestarts) {
+                restartHosts(List.of(members.get(round % members.size())));
+            }
+        }
+
+        assertThat(scenario.runCommand("GETREPLY", key, requestId).isNull())
+                .as("the request record is freed after its retention")
+                .isTrue();
     }
 
     private void selectFormatLevel(boolean hasExpiry) {
