@@ -1,8 +1,11 @@
 package io.shardgate.simulator;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionSummaries;
+import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -11,6 +14,7 @@ import io.shardgate.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +86,74 @@ class EarlierClientTest extends RecoveryFixture {
         assertThat(runCall(handshake, "-1 0  GET " + key).getElement(2))
                 .as("the read of a session with a lost write")
                 .matches(Reply::isError);
+    }
+
+    /** A library of 0.3.0 ignores the pushed vote of a participant for which it has an entry, and folds that entry. */
+    @Test
+    @ExpectedFailure("the read of a lost part after GETREPLY")
+    void lostPartIsRefusedAfterGetReplyWithAnExistingEntry() {
+        String handshake = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        assertThat(runCall(handshake, "-1 0 trade " + formatTrade()).getElement(2))
+                .hasToString("[1, [OK, OK]]");
+        scenario.runForMillis(2_000);
+        recoverFrom(survivor, lag);
+        Reply firstRead = runCall(handshake, "-1 0  GET " + key);
+        assertThat(firstRead.getElement(2).isNull()).as("the part is lost").isTrue();
+
+        Reply lookup =
+                runCall(handshake, "-1 1  GETREPLY " + otherKey + " trade").getElement(2);
+        if (lookup.hasErrorPrefix("BADTOKEN")) {
+            return;
+        }
+        assertThat(lookup.toString()).contains("[1, [OK, OK]]");
+        long entry = FoldedSequences.foldSequence(getNewEntry(firstRead));
+        assertThat(runCall(handshake, entry + " 1  GET " + key).getElement(2))
+                .as("the read of a lost part after GETREPLY")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
+    @Test
+    void lostWriteIsRefusedAfterAMergeWithAnUnfoldedSummary() {
+        assertThat(readLostWriteAfterMerge(LongUnaryOperator.identity()))
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
+    /** After a trade, a library of 0.3.0 folds the summary like any entry. */
+    @Test
+    @ExpectedFailure("the read of a lost write after TOKENMERGE")
+    void lostWriteIsRefusedAfterAMergeWithAFoldedSummary() {
+        assertThat(readLostWriteAfterMerge(FoldedSequences::foldSequence))
+                .as("the read of a lost write after TOKENMERGE")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
+    /** Merges two branches of a session that began after a recovery. A second recovery loses the write of one branch. */
+    private Reply readLostWriteAfterMerge(LongUnaryOperator summaryMapper) {
+        recoverFrom(scenario.getAsyncFollower(0), () -> {});
+        SessionToken initial = parseToken(scenario.runCommand("SESSION", "NEW", "GET", otherKey)
+                .getElement(0)
+                .getText());
+        assertThat(initial.getSummary()).isGreaterThan(SessionSummaries.INITIAL);
+        String exported = initial.withSummary(summaryMapper.applyAsLong(initial.getSummary()))
+                .toString();
+        String merged = loseWrite(() -> {
+            Reply write = scenario.runCommand("SESSION", exported, "REQID", "lost", "INCR", key);
+            assertThat(write.getElement(1)).hasToString("1");
+            return scenario.runCommand(
+                            "TOKENMERGE", exported, write.getElement(0).getText())
+                    .getText();
+        });
+        assertWriteIsLostAndRefused(merged);
+
+        long entry = FoldedSequences.widenIfExact(parseToken(merged).getSequence(0));
+        return runCall("MULTIPLEX POOLS TRANSACTIONS SPLITS", entry + " 1  GET " + key)
+                .getElement(2);
+    }
+
+    private static SessionToken parseToken(String text) {
+        return SessionToken.parseToken(text.getBytes(US_ASCII));
     }
 
     @Test
