@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.shardgate</groupId>
     <artifactId>shardgate-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>shardgate-backup</artifactId>
   <description>The archive of a continuous backup: its format, its backends and its readers.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.shardgate</groupId>
     <artifactId>shardgate-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>shardgate-disk</artifactId>
   <description>Log files, RocksDB shard stores and checkpoint transfer.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.shardgate</groupId>
     <artifactId>shardgate-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>shardgate-examples</artifactId>
   <description>Game server patterns on the client library. The acceptance module tests them.</description>

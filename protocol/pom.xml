@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.shardgate</groupId>
     <artifactId>shardgate-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>shardgate-protocol</artifactId>
   <description>RESP, slots, session tokens and the command table; shared by clients and servers.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.shardgate</groupId>
     <artifactId>shardgate-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>shardgate-simulator</artifactId>
   <description>Runs the production state machines from a seed, with injected faults.</description>

@@ -13,7 +13,7 @@
     <dependency>
       <groupId>io.shardgate</groupId>
       <artifactId>shardgate-client</artifactId>
-      <version>0.3.0</version>
+      <version>0.4.0</version>
     </dependency>
   </dependencies>
   <build>
