@@ -66,6 +66,7 @@ public final class Coordinator implements StateMachine {
     private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
     private long metadataEpoch;
+    private long uptimeId;
 
     public Coordinator(
             Environment environment,
@@ -209,7 +210,7 @@ public final class Coordinator implements StateMachine {
     }
 
     private CoordinatorContext createContext() {
-        return new CoordinatorContext(environment, store, settings, metrics, objectStores, metadataEpoch);
+        return new CoordinatorContext(environment, store, settings, metrics, objectStores, metadataEpoch, uptimeId);
     }
 
     private void stopElectedCoordinator() {
@@ -226,9 +227,10 @@ public final class Coordinator implements StateMachine {
 
     private final class ElectionListener implements MetadataStore.Listener {
         @Override
-        public void handleElected(Map<String, byte[]> contents, long newMetadataEpoch) {
+        public void handleElected(Map<String, byte[]> contents, long newMetadataEpoch, long newUptimeId) {
             handleDeposed();
             metadataEpoch = newMetadataEpoch;
+            uptimeId = newUptimeId;
             LOGGER.info("coordinator {} is elected: keyCount={}", settings.nodeId(), contents.size());
             metrics.elections.accept(1);
             CoordinatorContext context = createContext();

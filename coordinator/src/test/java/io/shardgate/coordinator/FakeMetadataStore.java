@@ -29,7 +29,7 @@ final class FakeMetadataStore implements MetadataStore {
     void reelectCoordinator() {
         electionCount++;
         listener.handleDeposed();
-        listener.handleElected(new TreeMap<>(contents), electionCount);
+        listener.handleElected(new TreeMap<>(contents), electionCount, 0);
     }
 
     void reelectWith(Map<String, byte[]> otherContents) {

@@ -9,7 +9,6 @@ import io.shardgate.simulator.cluster.MetadataEnsemble;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +70,6 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
 
     /** No running process has heard of the later epoch. */
     @Test
-    @ExpectedFailure("a fresh read after the coordinators' return")
     void primaryThatAnOperatorHasReplacedGainsNoFollower() {
         Fault partition = isolateHost(primary);
         moveCoordinators();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
  * @param downtime how long successive coordinators have seen the excluded member down, if one is
- * @param confirmation void in any other metadata epoch than its own
+ * @param confirmation void in any other metadata epoch or uptime than its own
  */
 @Tag(2)
 public record GroupRecord(
@@ -49,9 +49,13 @@ public record GroupRecord(
     public record InitialExclusion(
             @Tag(1) int position, @Tag(2) LogPosition logEnd) {}
 
-    /** The most advanced log of the first two listed disks that have reported in {@code metadataEpoch}. */
+    /**
+     * The most advanced log of the first two listed disks that have reported in {@code metadataEpoch}.
+     *
+     * @param uptimeId the last {@link QuorumUptime} in which the members have shown that they know no later epoch
+     */
     public record Confirmation(
-            @Tag(1) long metadataEpoch, @Tag(2) LogPosition logEnd) {}
+            @Tag(1) long metadataEpoch, @Tag(2) LogPosition logEnd, @Tag(920) long uptimeId) {}
 
     /**
      * In {@code metadataEpoch}, and while the member list has the entry {@code member}, its disk holds every log entry that its position has acknowledged.

@@ -30,6 +30,11 @@ public record MetadataEpoch(
         return request != null && !request.witnessIds().isEmpty();
     }
 
+    /** Returns the {@link QuorumUptime#id}, or 0 without write witnesses. */
+    public long getUptimeId() {
+        return request == null ? 0 : request.uptime().id();
+    }
+
     /**
      * Returns the epoch of an election that has read this record. Only the vote of a restarted member can have lost a later write.
      *

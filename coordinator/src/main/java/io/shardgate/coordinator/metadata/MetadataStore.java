@@ -26,8 +26,10 @@ public interface MetadataStore {
          * {@code contents} includes every durable write of earlier coordinators, none of which can write again.
          *
          * @param metadataEpoch that of an earlier election only if old or lost disks have lost no acknowledged write since; never 0
+         * @param uptimeId that of an earlier election in that epoch only if a majority of the coordinators has kept running since. It is
+         *     always 0 below the format level of {@link QuorumUptime}, unless every quorum includes this process
          */
-        void handleElected(Map<String, byte[]> contents, long metadataEpoch);
+        void handleElected(Map<String, byte[]> contents, long metadataEpoch, long uptimeId);
 
         /** Pending writes may or may not take effect, and their callbacks never run. */
         void handleDeposed();

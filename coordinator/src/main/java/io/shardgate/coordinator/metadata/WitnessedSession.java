@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.codec.FormatLevels;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -62,7 +63,7 @@ public final class WitnessedSession {
 
     /** Advances {@link #getEpoch} for a write of entries. Call it only after {@link Step#PROCEED}. */
     public void beginWrite() {
-        prepareWrite(getRequest().witnessIds(), getRequest().formerWitnessIds());
+        prepareWrite(getRequest().witnessIds(), getRequest().formerWitnessIds(), getRequest().uptime());
     }
 
     /** {@code answers} has a state, of any age, for each witness that has a session with the store. */
@@ -71,20 +72,19 @@ public final class WitnessedSession {
         List<WriteWitness> witnesses = answers.stream()
                 .filter(witness -> witness.epochId() == epoch.id())
                 .toList();
-        List<Long> recordedIds = witnesses.stream()
-                .filter(witness -> witness.hasRecorded(request))
-                .map(WriteWitness::id)
-                .distinct()
-                .toList();
+        List<WriteWitness> recorded = witnesses.stream().filter(witness -> witness.hasRecorded(request)).toList();
+        List<Long> recordedIds = recorded.stream().map(WriteWitness::id).distinct().toList();
         boolean hasMajorityAnswered = recordedIds.size() > coordinatorCount / 2;
         if (witnesses.stream().anyMatch(witness -> witness.isAheadOf(request))) {
             return abandonEpoch();
         } else if (!epoch.hasWriteWitnesses()) {
             return hasMajorityAnswered
-                    ? prepareWrite(fillList(recordedIds.stream()), List.of())
+                    ? prepareWrite(fillList(recordedIds.stream()), List.of(), createUptime(0, recorded))
                     : awaitAnswers(nowMillis);
         } else if (hasQuorum(recordedIds, 0)) {
-            return handleQuorum(witnesses.stream().map(WriteWitness::id).toList(), recordedIds);
+            // An outdated answer under a recorded ID is that of an ended process.
+            List<WriteWitness> present = witnesses.stream().filter(witness -> witness.hasRecorded(request) || !recordedIds.contains(witness.id())).toList();
+            return checkUptime(present, recorded, nowMillis);
         } else if (!hasQuorum(recordedIds, Math.max(0, coordinatorCount - recordedIds.size()))) {
             return abandonEpoch();
         }
@@ -92,20 +92,41 @@ public final class WitnessedSession {
         return isFencing && !hasMajorityAnswered ? Step.WAIT : awaitAnswers(nowMillis);
     }
 
+    /** A majority of the listed witnesses has recorded the request. If its processes are new, only an election continues, in a new uptime. */
+    private Step checkUptime(List<WriteWitness> present, List<WriteWitness> recorded, long nowMillis) {
+        QuorumUptime uptime = getRequest().uptime();
+        if (hasRunningQuorum(recorded)) {
+            return handleQuorum(present, recorded, uptime);
+        } else if (hasRunningQuorum(present) && !hasTimedOut(nowMillis)) {
+            return Step.WAIT;
+        }
+        return isFencing ? handleQuorum(present, recorded, createUptime(idSupplier.getAsLong(), recorded)) : Step.ABORT;
+    }
+
     /** An election writes what it has read again, under its own ballot. A list changes in two writes, of which the first needs both lists. */
-    private Step handleQuorum(List<Long> presentIds, List<Long> recordedIds) {
+    private Step handleQuorum(List<WriteWitness> present, List<WriteWitness> recorded, QuorumUptime uptime) {
         List<Long> listedIds = getRequest().witnessIds();
         if (isFencing) {
             isFencing = false;
-            return prepareWrite(listedIds, getRequest().formerWitnessIds());
-        } else if (!getRequest().formerWitnessIds().isEmpty()) {
-            return prepareWrite(listedIds, List.of());
+            return prepareWrite(listedIds, getRequest().formerWitnessIds(), uptime);
+        } else if (!getRequest().formerWitnessIds().isEmpty() || !uptime.formerProcessIds().isEmpty()) {
+            return prepareWrite(listedIds, List.of(), uptime.endListChange());
         }
-        List<Long> newIds = fillList(
-                Stream.of(listedIds.stream().filter(presentIds::contains), recordedIds.stream(), listedIds.stream())
-                        .flatMap(ids -> ids));
+        List<Long> newIds = updateList(listedIds, present, recorded, WriteWitness::id);
+        QuorumUptime newUptime = uptime.beginListChange(updateList(uptime.processIds(), present, recorded, WriteWitness::processId));
         deadlineMillis = NO_DEADLINE;
-        return newIds.equals(listedIds) ? Step.PROCEED : prepareWrite(newIds, listedIds);
+        return newIds.equals(listedIds) && newUptime.equals(uptime) ? Step.PROCEED : prepareWrite(newIds, listedIds, newUptime);
+    }
+
+    private QuorumUptime createUptime(long id, List<WriteWitness> recorded) {
+        return new QuorumUptime(id, fillList(recorded.stream().map(WriteWitness::processId)), List.of());
+    }
+
+    /** Replaces listed IDs that are absent by those that have recorded the request. */
+    private List<Long> updateList(List<Long> listedIds, List<WriteWitness> present, List<WriteWitness> recorded, Function<WriteWitness, Long> idGetter) {
+        return fillList(
+                Stream.of(present.stream().map(idGetter).filter(listedIds::contains), recorded.stream().map(idGetter), listedIds.stream())
+                        .flatMap(ids -> ids));
     }
 
     /** Returns the first IDs of {@code preferredIds}, one for each coordinator, in ascending order. */
@@ -117,14 +138,27 @@ public final class WitnessedSession {
     }
 
     private boolean hasQuorum(List<Long> recordedIds, int assumedCount) {
-        return Stream.of(getRequest().witnessIds(), getRequest().formerWitnessIds())
+        return hasMajorities(getRequest().witnessIds(), getRequest().formerWitnessIds(), recordedIds, assumedCount);
+    }
+
+    private boolean hasRunningQuorum(List<WriteWitness> witnesses) {
+        QuorumUptime uptime = getRequest().uptime();
+        return hasMajorities(uptime.processIds(), uptime.formerProcessIds(), witnesses.stream().map(WriteWitness::processId).toList(), 0);
+    }
+
+    private static boolean hasMajorities(List<Long> listedIds, List<Long> formerIds, List<Long> recordedIds, int assumedCount) {
+        return Stream.of(listedIds, formerIds)
                 .filter(ids -> !ids.isEmpty())
                 .allMatch(ids -> ids.stream().filter(recordedIds::contains).count() + assumedCount > ids.size() / 2);
     }
 
-    private Step awaitAnswers(long nowMillis) {
+    private boolean hasTimedOut(long nowMillis) {
         deadlineMillis = Math.min(deadlineMillis, nowMillis + TIMEOUT_MILLIS);
-        return nowMillis < deadlineMillis ? Step.WAIT : abandonEpoch();
+        return nowMillis >= deadlineMillis;
+    }
+
+    private Step awaitAnswers(long nowMillis) {
+        return hasTimedOut(nowMillis) ? abandonEpoch() : Step.WAIT;
     }
 
     /** Only an election can start an epoch, because its coordinator has not relied on the former one. */
@@ -137,9 +171,9 @@ public final class WitnessedSession {
                 idSupplier.getAsLong(), List.of(), WitnessRequest.INITIAL.createFence(idSupplier.getAsLong())));
     }
 
-    private Step prepareWrite(List<Long> witnessIds, List<Long> formerWitnessIds) {
+    private Step prepareWrite(List<Long> witnessIds, List<Long> formerWitnessIds, QuorumUptime uptime) {
         return prepareEpoch(
-                new MetadataEpoch(epoch.id(), List.of(), getRequest().createWrite(witnessIds, formerWitnessIds)));
+                new MetadataEpoch(epoch.id(), List.of(), getRequest().createWrite(witnessIds, formerWitnessIds, uptime)));
     }
 
     private Step prepareEpoch(MetadataEpoch next) {

@@ -29,6 +29,7 @@ public final class CoordinatorContext {
     private final Environment environment;
     private final long electedAtNanos;
     private final long metadataEpoch;
+    private final long uptimeId;
     private final TaskScope tasks;
 
     public CoordinatorContext(
@@ -37,7 +38,8 @@ public final class CoordinatorContext {
             CoordinatorSettings settings,
             CoordinatorMetrics metrics,
             ObjectStore.Factory objectStores,
-            long metadataEpoch) {
+            long metadataEpoch,
+ long uptimeId) {
         this.objectStores = objectStores;
         this.environment = environment;
         this.tasks = new TaskScope(environment);
@@ -45,6 +47,7 @@ public final class CoordinatorContext {
         this.settings = settings;
         this.metrics = metrics;
         this.metadataEpoch = metadataEpoch;
+        this.uptimeId = uptimeId;
         this.electedAtNanos = environment.getNanoTime();
         this.quorumSize = store.getQuorumSize();
         this.coordinatorCount = store.getCoordinatorCount();
@@ -59,6 +62,11 @@ public final class CoordinatorContext {
     /** Returns a number that is not 0. If an entry was stored with the same one, the metadata has lost no acknowledged write since. */
     public long getMetadataEpoch() {
         return metadataEpoch;
+    }
+
+    /** See {@link MetadataStore.Listener#handleElected}. */
+    public long getUptimeId() {
+        return uptimeId;
     }
 
     public int getMaxFormatLevel() {

@@ -75,7 +75,7 @@ public final class ClusterState {
         this.unfitNodes = new UnfitNodes(context);
         for (GroupRecord group : stored.groups()) {
             if (!isRemoved(group.groupId())) {
-                indexGroup(new Group(group, nodes, context.writer, context.getMetadataEpoch()));
+                indexGroup(new Group(group, nodes, context.writer, context.getMetadataEpoch(), context.getUptimeId()));
             }
             if (group.route() != null) {
                 publisher.publishGroup(group.route());
@@ -282,7 +282,7 @@ public final class ClusterState {
     }
 
     public Group addGroup(GroupRecord initial) {
-        Group group = new Group(initial, nodes, context.writer, context.getMetadataEpoch());
+        Group group = new Group(initial, nodes, context.writer, context.getMetadataEpoch(), context.getUptimeId());
         indexGroup(group);
         shards.values().stream()
                 .filter(shard -> shard.getRoute().groupId() == group.id)

@@ -69,11 +69,13 @@ public final class CompleteLogs {
     }
 
     private boolean isComplete(Heartbeat heartbeat) {
-        if (!isListed(heartbeat)) {
-            return false;
-        }
+        return isListed(heartbeat) && (isLogVerified(heartbeat) || continuesCompleteLog(heartbeat));
+    }
+
+    /** Returns whether the sender of {@code heartbeat}, which need not have joined, has the continuity ID of its position's proof. */
+    boolean continuesCompleteLog(Heartbeat heartbeat) {
         CompleteLog proof = findProof(group.getMembership().getMember(heartbeat.nodeId()));
-        return isLogVerified(heartbeat) || (proof != null && proof.continuityId() == heartbeat.continuityId());
+        return proof != null && proof.continuityId() == heartbeat.continuityId();
     }
 
     public int countActiveMembers() {

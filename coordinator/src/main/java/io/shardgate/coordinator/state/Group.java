@@ -50,14 +50,14 @@ public final class Group {
     private boolean hasUnwrittenCommitFloor;
     private long nextCommitFloorWriteMillis = COMMIT_FLOOR_WRITE_INTERVAL_MILLIS;
 
-    Group(GroupRecord stored, Map<String, Node> nodes, MetadataWriter writer, long metadataEpoch) {
+    Group(GroupRecord stored, Map<String, Node> nodes, MetadataWriter writer, long metadataEpoch, long uptimeId) {
         this.id = stored.groupId();
         this.stored = stored;
         this.nodes = nodes;
         this.hosts = new NodeHosts(nodes);
         this.writer = writer;
         this.completeLogs = new CompleteLogs(this, writer, metadataEpoch);
-        this.confirmation = new GroupConfirmation(this, metadataEpoch);
+        this.confirmation = new GroupConfirmation(this, metadataEpoch, uptimeId);
     }
 
     public Set<Integer> getShardIds() {

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * disk is old. It does not know a successor that the lost metadata has listed, so two followers confirm nothing.
  *
  * <p>The confirming members first store a new range of list versions. That shows this epoch to coordinators which continue an earlier one, as
- * on their former hosts. See journal/group-confirmation.md.
+ * on their former hosts. An operator can confirm a group without any one member, so two must report after a restart of most coordinators.
+ * See journal/group-confirmation.md.
  */
 public final class GroupConfirmation {
     private final Group group;
     private final long metadataEpoch;
+    private final long uptimeId;
 
     /** The first log end that the primary of its term has reported in this epoch without excluding the other running member. */
     private LogPosition primaryLogEnd = new LogPosition(0, 0);
@@ -29,9 +31,10 @@ public final class GroupConfirmation {
     /** The list version that the confirming members must have stored, or 0 until enough have reported. It exceeds those of their reports. */
     private long fenceVersion;
 
-    GroupConfirmation(Group group, long metadataEpoch) {
+    GroupConfirmation(Group group, long metadataEpoch, long uptimeId) {
         this.group = group;
         this.metadataEpoch = metadataEpoch;
+        this.uptimeId = uptimeId;
     }
 
     /** Returns whether joins and appointments must wait. A group without a term has nothing to confirm. */
@@ -42,6 +45,12 @@ public final class GroupConfirmation {
     /** Call it after a member's heartbeat has repaired the term and the member list. */
     public void evaluateReports() {
         if (findConfirmedLogEnd() != null) {
+            return;
+        }
+        Confirmation former = findConfirmationOfEpoch();
+        if (former != null && countContinuousMembers() >= 2) {
+            // One of them would have reported the range of a later epoch, which voids the confirmation.
+            storeConfirmation(former.logEnd());
             return;
         }
         if (group.isRecovering()) {
@@ -194,12 +203,25 @@ public final class GroupConfirmation {
     }
 
     private void storeConfirmation(LogPosition logEnd) {
-        group.updateRecord(stored -> stored.withConfirmation(new Confirmation(metadataEpoch, logEnd)));
+        group.updateRecord(stored -> stored.withConfirmation(new Confirmation(metadataEpoch, logEnd, uptimeId)));
     }
 
     private @Nullable LogPosition findConfirmedLogEnd() {
+        Confirmation confirmation = findConfirmationOfEpoch();
+        return confirmation != null && confirmation.uptimeId() == uptimeId ? confirmation.logEnd() : null;
+    }
+
+    private @Nullable Confirmation findConfirmationOfEpoch() {
         Confirmation confirmation = group.getRecord().confirmation();
-        return confirmation != null && confirmation.metadataEpoch() == metadataEpoch ? confirmation.logEnd() : null;
+        return confirmation != null && confirmation.metadataEpoch() == metadataEpoch ? confirmation : null;
+    }
+
+    /** Counts the members that have forgotten nothing since they joined, because they have kept running or continue their record. */
+    private long countContinuousMembers() {
+        return listReportsOfListedDisks().stream()
+                .filter(report -> isJoined(report)
+                        || (report.continuityId() != 0 && group.completeLogs.continuesCompleteLog(report)))
+                .count();
     }
 
     private boolean isJoined(Heartbeat heartbeat) {

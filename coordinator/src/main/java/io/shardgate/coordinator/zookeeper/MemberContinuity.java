@@ -54,7 +54,7 @@ final class MemberContinuity implements AutoCloseable {
                         && readFormatLevel(database.tree()) >= FormatLevels.COORDINATOR_CONTINUITY
                 ? recorded.witness()
                 : RestartWitness.State.createInitial(EpochWitnesses::createRandomId);
-        writeWitness = requireNonNullElse(recorded == null ? null : recorded.writeWitness(), WriteWitness.NONE);
+        writeWitness = requireNonNullElse(recorded == null ? null : recorded.writeWitness(), WriteWitness.NONE).beginProcess(EpochWitnesses.createRandomId());
         witness = new RestartWitness(EpochWitnesses::createRandomId, witnessState, this::recordWitnessState);
         writeRecord();
     }

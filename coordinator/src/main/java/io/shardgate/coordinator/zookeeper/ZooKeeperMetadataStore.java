@@ -46,6 +46,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private record Write(Map<String, byte[]> updates, List<String> deletedKeys, Runnable onDurable) {}
 
     private final ZooKeeperSettings settings;
+    private final long processId = EpochWitnesses.createRandomId();
     private final Executor executor;
     private final Consumer<Throwable> failureHandler;
     /** The current election's writes, used on the state machine's thread. The caller bounds their number. */
@@ -389,6 +390,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             return;
         }
         long epochId = session.getStoredEpoch().id();
+        // Every quorum of an embedded ensemble with fewer than three members includes this process.
+        long uptimeId = ensemble != null && !hasWriteWitness() ? processId : session.getStoredEpoch().getUptimeId();
         byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
         if (replacementEntry != null && replacer != null && ensemble != null) {
             if (replacer.resumeReplacement(ensemble, replacementEntry)) {
@@ -401,7 +404,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
-            listener.handleElected(contents, epochId);
+            listener.handleElected(contents, epochId, uptimeId);
         });
         try {
             while (isLeader.getAsBoolean()) {

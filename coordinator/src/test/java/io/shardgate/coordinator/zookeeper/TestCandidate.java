@@ -22,6 +22,7 @@ final class TestCandidate implements MetadataStore.Listener, AutoCloseable {
 
     volatile List<String> candidateIds = List.of();
     volatile long metadataEpoch;
+    volatile long uptimeId;
     volatile Throwable failure;
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private CompletableFuture<Boolean> lastWrite = new CompletableFuture<>();
@@ -57,8 +58,9 @@ final class TestCandidate implements MetadataStore.Listener, AutoCloseable {
     }
 
     @Override
-    public void handleElected(Map<String, byte[]> stored, long epoch) {
+    public void handleElected(Map<String, byte[]> stored, long epoch, long newUptimeId) {
         metadataEpoch = epoch;
+        uptimeId = newUptimeId;
         Map<String, String> decoded = new TreeMap<>();
         stored.forEach((key, value) -> decoded.put(key, new String(value, UTF_8)));
         contentsAtElection = decoded;

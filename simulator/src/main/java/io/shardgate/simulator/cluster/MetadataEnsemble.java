@@ -159,6 +159,10 @@ public final class MetadataEnsemble {
         return version.epoch.id();
     }
 
+    public long getUptimeId() {
+        return version.epoch.getUptimeId();
+    }
+
     /** Returns whether an epoch has ended before it had write witnesses, which needs no lost write or record. */
     public boolean hasEndedUnwitnessedEpoch() {
         return hasEndedUnwitnessedEpoch;
@@ -281,7 +285,7 @@ public final class MetadataEnsemble {
                 context.coverage()
                         .countEvent(epochId == formerEpoch.id() ? "metadata.epochContinued" : "metadata.epochStarted");
                 isElected = true;
-                requireNonNull(client.listener).handleElected(electedContents, epochId);
+                requireNonNull(client.listener).handleElected(electedContents, epochId, lastVersion.epoch.getUptimeId());
             };
             if (!formerEpoch.hasWriteWitnesses() || !needsWitnesses()) {
                 storeEpoch(epochs.selectEpoch(formerEpoch, !(isExternal && hasClosedConnections)));

@@ -57,6 +57,7 @@ final class WriteWitnesses {
     }
 
     void addProcess(SimulatedProcess process) {
+        recordedStatesByAddress.computeIfPresent(process.getAddress(), (_, state) -> state.beginProcess(++lastId));
         sessions.add(new Session(process));
     }
 
