@@ -79,6 +79,29 @@ class EpochBeforeUpgradeTest {
         }
     }
 
+    /** The other two coordinators keep the records of the upgraded cluster, and never see the earlier metadata. */
+    @Test
+    void coordinatorThatRunsAloneOnMetadataFromBeforeTheUpgradeDoesNotAct() {
+        restartOnLaterRelease();
+        metadata.setExternal(true);
+        Map<String, byte[]> oldContents = metadata.copyContents();
+        scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
+        scenario.runForMillis(1_000);
+        Map<String, byte[]> upgradedContents = metadata.copyContents();
+        Host alone = scenario.getElectedCoordinator();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        alone.cutPower();
+        metadata.restoreContentsThrough(alone, oldContents);
+        alone.startProcess();
+        scenario.runForMillis(3_000);
+
+        metadata.restoreContentsThrough(alone, upgradedContents);
+        scenario.checkRecovery();
+
+        // The invariant EpochKeepsWrites permits that only if nobody has acted in between.
+        assertThat(metadata.getEpochId()).isEqualTo(firstEpochId);
+    }
+
     @Test
     void epochContinuesThroughTheUpgradeAndEndsAtARollbackToBeforeIt() {
         restartOnLaterRelease();

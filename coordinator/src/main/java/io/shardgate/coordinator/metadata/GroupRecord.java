@@ -55,7 +55,9 @@ public record GroupRecord(
      * @param uptimeId the last {@link QuorumUptime} in which the members have shown that they know no later epoch
      */
     public record Confirmation(
-            @Tag(1) long metadataEpoch, @Tag(2) LogPosition logEnd, @Tag(920) long uptimeId) {}
+            @Tag(1) long metadataEpoch,
+            @Tag(2) LogPosition logEnd,
+            @Tag(920) long uptimeId) {}
 
     /**
      * In {@code metadataEpoch}, and while the member list has the entry {@code member}, its disk holds every log entry that its position has acknowledged.

@@ -26,8 +26,7 @@ public interface MetadataStore {
          * {@code contents} includes every durable write of earlier coordinators, none of which can write again.
          *
          * @param metadataEpoch that of an earlier election only if old or lost disks have lost no acknowledged write since; never 0
-         * @param uptimeId that of an earlier election in that epoch only if a majority of the coordinators has kept running since. It is
-         *     always 0 below the format level of {@link QuorumUptime}, unless every quorum includes this process
+         * @param uptimeId that of an earlier election in that epoch only if no other epoch can have begun since; see {@link QuorumUptime}
          */
         void handleElected(Map<String, byte[]> contents, long metadataEpoch, long uptimeId);
 
@@ -39,6 +38,11 @@ public interface MetadataStore {
 
         default String getNodeId() {
             return getCandidateId();
+        }
+
+        /** Returns whether the release of the candidate {@code candidateId} runs a {@link WriteWitness}. */
+        default boolean supportsWriteWitness(String candidateId) {
+            return true;
         }
 
         /** Lists the processes that take part in the election. A store without that list never calls it. */

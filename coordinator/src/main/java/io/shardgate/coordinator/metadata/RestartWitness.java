@@ -34,11 +34,14 @@ public final class RestartWitness {
     private final LongSupplier idSupplier;
     private final Consumer<State> stateWriter;
 
+    private final long processSalt;
+
     private State state;
 
     /** {@code idSupplier} returns numbers that are not 0, and that no process has used before. */
     public RestartWitness(LongSupplier idSupplier, State state, Consumer<State> stateWriter) {
         this.idSupplier = idSupplier;
+        this.processSalt = idSupplier.getAsLong();
         this.state = state;
         this.stateWriter = stateWriter;
     }
@@ -50,6 +53,11 @@ public final class RestartWitness {
 
     public synchronized long getWitnessId() {
         return state.witnessId();
+    }
+
+    /** Returns an ID that changes with the witness ID, and that no later process continues. */
+    public synchronized long getProcessWitnessId() {
+        return state.witnessId() + Long.reverse(processSalt);
     }
 
     /** Call it before the probe is answered. */

@@ -11,14 +11,12 @@ import java.util.List;
  * @param version that of the last write other than an election's fence
  * @param witnessIds the witnesses of which a majority must record it, with 0 for a vacancy; empty while the first ones enroll
  * @param formerWitnessIds the preceding list while the list changes, of which a majority must record it too; otherwise empty
- * @param uptime lists no process while the first witnesses enroll
  */
 public record WitnessRequest(
         @Tag(1) long ballot,
         @Tag(2) Version version,
         @Tag(3) List<Long> witnessIds,
-        @Tag(4) List<Long> formerWitnessIds,
-        @Tag(920) QuorumUptime uptime) {
+        @Tag(4) List<Long> formerWitnessIds) {
     /** Orders the writes of one epoch. */
     public record Version(@Tag(1) long ballot, @Tag(2) long writeCount) implements Comparable<Version> {
         private static final Comparator<Version> ORDER =
@@ -30,16 +28,16 @@ public record WitnessRequest(
         }
     }
 
-    static final WitnessRequest INITIAL = new WitnessRequest(0, new Version(0, 0), List.of(), List.of(), QuorumUptime.INITIAL);
+    static final WitnessRequest INITIAL = new WitnessRequest(0, new Version(0, 0), List.of(), List.of());
 
     /** The increment is random, so that two elections which read the same record, before and after a rollback, differ. */
     WitnessRequest createFence(long randomBits) {
         return new WitnessRequest(
-                ballot + 1 + Integer.toUnsignedLong(Long.hashCode(randomBits)), version, witnessIds, formerWitnessIds, uptime);
+                ballot + 1 + Integer.toUnsignedLong(Long.hashCode(randomBits)), version, witnessIds, formerWitnessIds);
     }
 
-    WitnessRequest createWrite(List<Long> newWitnessIds, List<Long> newFormerWitnessIds, QuorumUptime newUptime) {
+    WitnessRequest createWrite(List<Long> newWitnessIds, List<Long> newFormerWitnessIds) {
         return new WitnessRequest(
-                ballot, new Version(ballot, version.writeCount() + 1), newWitnessIds, newFormerWitnessIds, newUptime);
+                ballot, new Version(ballot, version.writeCount() + 1), newWitnessIds, newFormerWitnessIds);
     }
 }

@@ -50,11 +50,20 @@ public final class WitnessedSession {
         this.idSupplier = idSupplier;
         isFencing = stored.hasWriteWitnesses();
         WitnessRequest request = isFencing ? requireNonNull(stored.request()) : WitnessRequest.INITIAL;
-        epoch = new MetadataEpoch(stored.id(), stored.witnessIds(), request.createFence(idSupplier.getAsLong()));
+        epoch = new MetadataEpoch(
+                stored.id(), stored.witnessIds(), request.createFence(idSupplier.getAsLong()), stored.uptime());
     }
 
     public static boolean isApplicable(int formatLevel, int coordinatorCount) {
         return formatLevel >= FormatLevels.WRITE_WITNESSES && coordinatorCount >= MIN_COORDINATOR_COUNT;
+    }
+
+    /**
+     * Returns a session for an election that starts an epoch without write witnesses. Its metadata may be from before the upgrade. After
+     * {@link Step#PROCEED}, a majority of the witnesses has left the epoch of any later metadata, which therefore cannot continue.
+     */
+    public static WitnessedSession createReset(int coordinatorCount, LongSupplier idSupplier) {
+        return new WitnessedSession(new MetadataEpoch(idSupplier.getAsLong(), List.of()), coordinatorCount, idSupplier);
     }
 
     public MetadataEpoch getEpoch() {
@@ -63,7 +72,7 @@ public final class WitnessedSession {
 
     /** Advances {@link #getEpoch} for a write of entries. Call it only after {@link Step#PROCEED}. */
     public void beginWrite() {
-        prepareWrite(getRequest().witnessIds(), getRequest().formerWitnessIds(), getRequest().uptime());
+        prepareWrite(getRequest().witnessIds(), getRequest().formerWitnessIds(), epoch.getUptime());
     }
 
     /** {@code answers} has a state, of any age, for each witness that has a session with the store. */
@@ -72,18 +81,26 @@ public final class WitnessedSession {
         List<WriteWitness> witnesses = answers.stream()
                 .filter(witness -> witness.epochId() == epoch.id())
                 .toList();
-        List<WriteWitness> recorded = witnesses.stream().filter(witness -> witness.hasRecorded(request)).toList();
-        List<Long> recordedIds = recorded.stream().map(WriteWitness::id).distinct().toList();
+        List<WriteWitness> recorded = witnesses.stream()
+                .filter(witness -> witness.hasRecorded(request))
+                .toList();
+        List<Long> recordedIds =
+                recorded.stream().map(WriteWitness::id).distinct().toList();
         boolean hasMajorityAnswered = recordedIds.size() > coordinatorCount / 2;
         if (witnesses.stream().anyMatch(witness -> witness.isAheadOf(request))) {
             return abandonEpoch();
         } else if (!epoch.hasWriteWitnesses()) {
             return hasMajorityAnswered
-                    ? prepareWrite(fillList(recordedIds.stream()), List.of(), createUptime(0, recorded))
+                    ? prepareWrite(
+                            fillList(recordedIds.stream()),
+                            List.of(),
+                            createUptime(epoch.getUptime().id(), recorded))
                     : awaitAnswers(nowMillis);
         } else if (hasQuorum(recordedIds, 0)) {
             // An outdated answer under a recorded ID is that of an ended process.
-            List<WriteWitness> present = witnesses.stream().filter(witness -> witness.hasRecorded(request) || !recordedIds.contains(witness.id())).toList();
+            List<WriteWitness> present = witnesses.stream()
+                    .filter(witness -> witness.hasRecorded(request) || !recordedIds.contains(witness.id()))
+                    .toList();
             return checkUptime(present, recorded, nowMillis);
         } else if (!hasQuorum(recordedIds, Math.max(0, coordinatorCount - recordedIds.size()))) {
             return abandonEpoch();
@@ -94,7 +111,7 @@ public final class WitnessedSession {
 
     /** A majority of the listed witnesses has recorded the request. If its processes are new, only an election continues, in a new uptime. */
     private Step checkUptime(List<WriteWitness> present, List<WriteWitness> recorded, long nowMillis) {
-        QuorumUptime uptime = getRequest().uptime();
+        QuorumUptime uptime = epoch.getUptime();
         if (hasRunningQuorum(recorded)) {
             return handleQuorum(present, recorded, uptime);
         } else if (hasRunningQuorum(present) && !hasTimedOut(nowMillis)) {
@@ -109,13 +126,17 @@ public final class WitnessedSession {
         if (isFencing) {
             isFencing = false;
             return prepareWrite(listedIds, getRequest().formerWitnessIds(), uptime);
-        } else if (!getRequest().formerWitnessIds().isEmpty() || !uptime.formerProcessIds().isEmpty()) {
+        } else if (!getRequest().formerWitnessIds().isEmpty()
+                || !uptime.formerProcessIds().isEmpty()) {
             return prepareWrite(listedIds, List.of(), uptime.endListChange());
         }
         List<Long> newIds = updateList(listedIds, present, recorded, WriteWitness::id);
-        QuorumUptime newUptime = uptime.beginListChange(updateList(uptime.processIds(), present, recorded, WriteWitness::processId));
+        QuorumUptime newUptime =
+                uptime.beginListChange(updateList(uptime.processIds(), present, recorded, WriteWitness::processId));
         deadlineMillis = NO_DEADLINE;
-        return newIds.equals(listedIds) && newUptime.equals(uptime) ? Step.PROCEED : prepareWrite(newIds, listedIds, newUptime);
+        return newIds.equals(listedIds) && newUptime.equals(uptime)
+                ? Step.PROCEED
+                : prepareWrite(newIds, listedIds, newUptime);
     }
 
     private QuorumUptime createUptime(long id, List<WriteWitness> recorded) {
@@ -123,10 +144,16 @@ public final class WitnessedSession {
     }
 
     /** Replaces listed IDs that are absent by those that have recorded the request. */
-    private List<Long> updateList(List<Long> listedIds, List<WriteWitness> present, List<WriteWitness> recorded, Function<WriteWitness, Long> idGetter) {
-        return fillList(
-                Stream.of(present.stream().map(idGetter).filter(listedIds::contains), recorded.stream().map(idGetter), listedIds.stream())
-                        .flatMap(ids -> ids));
+    private List<Long> updateList(
+            List<Long> listedIds,
+            List<WriteWitness> present,
+            List<WriteWitness> recorded,
+            Function<WriteWitness, Long> idGetter) {
+        return fillList(Stream.of(
+                        present.stream().map(idGetter).filter(listedIds::contains),
+                        recorded.stream().map(idGetter),
+                        listedIds.stream())
+                .flatMap(ids -> ids));
     }
 
     /** Returns the first IDs of {@code preferredIds}, one for each coordinator, in ascending order. */
@@ -142,11 +169,16 @@ public final class WitnessedSession {
     }
 
     private boolean hasRunningQuorum(List<WriteWitness> witnesses) {
-        QuorumUptime uptime = getRequest().uptime();
-        return hasMajorities(uptime.processIds(), uptime.formerProcessIds(), witnesses.stream().map(WriteWitness::processId).toList(), 0);
+        QuorumUptime uptime = epoch.getUptime();
+        return hasMajorities(
+                uptime.processIds(),
+                uptime.formerProcessIds(),
+                witnesses.stream().map(WriteWitness::processId).toList(),
+                0);
     }
 
-    private static boolean hasMajorities(List<Long> listedIds, List<Long> formerIds, List<Long> recordedIds, int assumedCount) {
+    private static boolean hasMajorities(
+            List<Long> listedIds, List<Long> formerIds, List<Long> recordedIds, int assumedCount) {
         return Stream.of(listedIds, formerIds)
                 .filter(ids -> !ids.isEmpty())
                 .allMatch(ids -> ids.stream().filter(recordedIds::contains).count() + assumedCount > ids.size() / 2);
@@ -168,12 +200,15 @@ public final class WitnessedSession {
         }
         isFencing = false;
         return prepareEpoch(new MetadataEpoch(
-                idSupplier.getAsLong(), List.of(), WitnessRequest.INITIAL.createFence(idSupplier.getAsLong())));
+                idSupplier.getAsLong(),
+                List.of(),
+                WitnessRequest.INITIAL.createFence(idSupplier.getAsLong()),
+                QuorumUptime.INITIAL));
     }
 
     private Step prepareWrite(List<Long> witnessIds, List<Long> formerWitnessIds, QuorumUptime uptime) {
-        return prepareEpoch(
-                new MetadataEpoch(epoch.id(), List.of(), getRequest().createWrite(witnessIds, formerWitnessIds, uptime)));
+        return prepareEpoch(new MetadataEpoch(
+                epoch.id(), List.of(), getRequest().createWrite(witnessIds, formerWitnessIds), uptime));
     }
 
     private Step prepareEpoch(MetadataEpoch next) {

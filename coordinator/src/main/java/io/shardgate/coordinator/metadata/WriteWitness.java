@@ -37,7 +37,8 @@ public record WriteWitness(
         } else if (request.ballot() < ballot) {
             return this;
         }
-        return new WriteWitness(id, epochId, request.ballot(), Collections.max(List.of(version, request.version())), processId);
+        return new WriteWitness(
+                id, epochId, request.ballot(), Collections.max(List.of(version, request.version())), processId);
     }
 
     boolean hasRecorded(WitnessRequest request) {

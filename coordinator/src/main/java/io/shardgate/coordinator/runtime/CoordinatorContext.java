@@ -39,7 +39,7 @@ public final class CoordinatorContext {
             CoordinatorMetrics metrics,
             ObjectStore.Factory objectStores,
             long metadataEpoch,
- long uptimeId) {
+            long uptimeId) {
         this.objectStores = objectStores;
         this.environment = environment;
         this.tasks = new TaskScope(environment);

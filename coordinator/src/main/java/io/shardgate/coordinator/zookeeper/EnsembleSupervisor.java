@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +99,14 @@ final class EnsembleSupervisor implements AutoCloseable {
         return requireNonNull(continuity);
     }
 
-    EpochWitnesses createEpochWitnesses() {
-        return new EpochWitnesses(this::getRecentWitnessIds, this::queryWitnessId);
+    EpochWitnesses createEpochWitnesses(ToLongFunction<MemberReport> idGetter) {
+        return new EpochWitnesses(
+                () -> getRecentWitnessIds(idGetter),
+                (address, callback) -> queryWitnessId(address, idGetter, callback));
     }
 
     /** Returns the last witness IDs of the current members, by address. */
-    Map<String, Long> getRecentWitnessIds() {
+    Map<String, Long> getRecentWitnessIds(ToLongFunction<MemberReport> idGetter) {
         Ensemble current = ensemble;
         MemberReports startedPeers = peers;
         if (startedPeers == null) {
@@ -111,21 +114,17 @@ final class EnsembleSupervisor implements AutoCloseable {
         }
         // A slow member must stay listed: its old ID is safe, because only a new answer counts.
         return Stream.concat(Stream.of(getReport()), startedPeers.listLastReports().stream())
-                .filter(report ->
-                        report.ensemble().equals(current) && !report.isWaitingToJoin() && report.witnessId() != 0)
-                .collect(Collectors.toMap(MemberReport::address, MemberReport::witnessId, (own, _) -> own));
+                .filter(report -> report.ensemble().equals(current)
+                        && !report.isWaitingToJoin()
+                        && idGetter.applyAsLong(report) != 0)
+                .collect(Collectors.toMap(MemberReport::address, idGetter::applyAsLong, (own, _) -> own));
     }
 
-    private long getWitnessId() {
-        MemberContinuity opened = continuity;
-        return opened == null ? 0 : opened.witness.getWitnessId();
-    }
-
-    private void queryWitnessId(String address, LongConsumer callback) {
+    private void queryWitnessId(String address, ToLongFunction<MemberReport> idGetter, LongConsumer callback) {
         if (address.equals(settings.advertisedAddress())) {
-            callback.accept(getWitnessId());
+            callback.accept(idGetter.applyAsLong(getReport()));
         } else {
-            requireNonNull(peers).queryWitnessId(address, callback);
+            requireNonNull(peers).queryWitnessId(address, idGetter, callback);
         }
     }
 
@@ -326,6 +325,7 @@ final class EnsembleSupervisor implements AutoCloseable {
         }
         Ensemble committed = committedEnsemble;
         MemberReports startedPeers = peers;
+        MemberContinuity opened = continuity;
         return new MemberReport(
                 nodeId,
                 settings.advertisedAddress(),
@@ -335,7 +335,8 @@ final class EnsembleSupervisor implements AutoCloseable {
                 watchdog.getDelayMillis(),
                 committed != null && committed.isLaterVersionOf(ensemble) ? committed : ensemble,
                 startedPeers == null ? List.of() : startedPeers.listCallerAddresses(),
-                getWitnessId());
+                opened == null ? 0 : opened.witness.getWitnessId(),
+                opened == null ? 0 : opened.witness.getProcessWitnessId());
     }
 
     private void awaitCurrentWrite() {

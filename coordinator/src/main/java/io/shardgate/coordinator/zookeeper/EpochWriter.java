@@ -26,33 +26,44 @@ final class EpochWriter {
     private final ZooKeeper handle;
     private final FencedSession session;
     private final EpochWitnesses epochWitnesses;
+    private final @Nullable EpochWitnesses processWitnesses;
     private final @Nullable WitnessChannel channel;
     private final int coordinatorCount;
     private final BooleanSupplier isLeader;
     private @Nullable WitnessedSession witnessedSession;
 
-    /** {@code channel} is null if {@code coordinatorCount} is too small for it. */
+    /**
+     * @param processWitnesses null if no restarted process continues {@code epochWitnesses}
+     * @param channel null if {@code coordinatorCount} is too small for it
+     */
     EpochWriter(
             ZooKeeper handle,
             FencedSession session,
             EpochWitnesses epochWitnesses,
+            @Nullable EpochWitnesses processWitnesses,
             @Nullable WitnessChannel channel,
             int coordinatorCount,
             BooleanSupplier isLeader) {
         this.handle = handle;
         this.session = session;
         this.epochWitnesses = epochWitnesses;
+        this.processWitnesses = processWitnesses;
         this.channel = channel;
         this.coordinatorCount = coordinatorCount;
         this.isLeader = isLeader;
     }
 
-    /** Stores the epoch of an election that has read {@code contents}. */
-    boolean selectEpoch(Map<String, byte[]> contents, int restartQuorumSize)
+    /** Stores the epoch of an election that has read {@code contents}. A candidate of an earlier release runs no write witness. */
+    boolean selectEpoch(Map<String, byte[]> contents, int restartQuorumSize, boolean hasEarlierCandidate)
             throws KeeperException, InterruptedException {
         MetadataEpoch stored = session.getStoredEpoch();
         if (!stored.hasWriteWitnesses() || !needsWitnesses(contents)) {
-            session.writeEpoch(epochWitnesses.describeEpoch(epochWitnesses.selectEpochId(stored, restartQuorumSize)));
+            long selectedId = epochWitnesses.selectEpochId(stored, restartQuorumSize);
+            if (selectedId != stored.id() && !needsWitnesses(contents) && !hasEarlierCandidate && !resetWitnesses()) {
+                return false;
+            }
+            long uptimeId = selectedId != stored.id() ? 0 : selectUptimeId(stored, restartQuorumSize);
+            session.writeEpoch(describeEpoch(selectedId, uptimeId));
         }
         if (!awaitEffect(contents)) {
             return false;
@@ -77,10 +88,35 @@ final class EpochWriter {
     /** Lists the witnesses that have started since the last call. */
     boolean updateWitnesses() throws KeeperException, InterruptedException {
         if (witnessedSession == null) {
-            session.writeEpoch(
-                    epochWitnesses.describeEpoch(session.getStoredEpoch().id()));
+            MetadataEpoch stored = session.getStoredEpoch();
+            session.writeEpoch(describeEpoch(stored.id(), stored.getUptime().id()));
         }
         return awaitEffect(Map.of());
+    }
+
+    private long selectUptimeId(MetadataEpoch stored, int quorumSize) throws InterruptedException {
+        return processWitnesses == null
+                ? stored.getUptime().id()
+                : processWitnesses.selectEpochId(stored.getUptimeAsEpoch(), quorumSize);
+    }
+
+    private MetadataEpoch describeEpoch(long epochId, long uptimeId) {
+        return epochWitnesses
+                .describeEpoch(epochId)
+                .withUptime(
+                        processWitnesses == null
+                                ? new MetadataEpoch(uptimeId, List.of())
+                                : processWitnesses.describeEpoch(uptimeId));
+    }
+
+    private boolean resetWitnesses() throws KeeperException, InterruptedException {
+        if (channel == null) {
+            return true;
+        }
+        WitnessedSession reset = WitnessedSession.createReset(coordinatorCount, EpochWitnesses::createRandomId);
+        channel.beginWriting(handle);
+        session.writeEpoch(reset.getEpoch());
+        return followSteps(reset, channel);
     }
 
     private boolean needsWitnesses(Map<String, byte[]> entries) {

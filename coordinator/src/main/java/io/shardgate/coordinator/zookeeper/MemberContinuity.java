@@ -54,7 +54,8 @@ final class MemberContinuity implements AutoCloseable {
                         && readFormatLevel(database.tree()) >= FormatLevels.COORDINATOR_CONTINUITY
                 ? recorded.witness()
                 : RestartWitness.State.createInitial(EpochWitnesses::createRandomId);
-        writeWitness = requireNonNullElse(recorded == null ? null : recorded.writeWitness(), WriteWitness.NONE).beginProcess(EpochWitnesses.createRandomId());
+        writeWitness = requireNonNullElse(recorded == null ? null : recorded.writeWitness(), WriteWitness.NONE)
+                .beginProcess(EpochWitnesses.createRandomId());
         witness = new RestartWitness(EpochWitnesses::createRandomId, witnessState, this::recordWitnessState);
         writeRecord();
     }

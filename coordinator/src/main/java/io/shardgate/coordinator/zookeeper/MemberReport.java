@@ -12,6 +12,7 @@ import java.util.List;
  * @param decidedEnsemble the newest list that is known to have committed, which the server may not use yet
  * @param callerAddresses the coordinators that probe this one. A new one need not know the elected one's address
  * @param witnessId see {@link io.shardgate.coordinator.metadata.RestartWitness}; 0 from release 0.2.0
+ * @param processWitnessId the same for {@link io.shardgate.coordinator.metadata.QuorumUptime}; 0 from an earlier release
  */
 record MemberReport(
         @Tag(1) String nodeId,
@@ -22,7 +23,8 @@ record MemberReport(
         @Tag(6) long diskDelayMillis,
         @Tag(7) Ensemble decidedEnsemble,
         @Tag(8) List<String> callerAddresses,
-        @Tag(72) long witnessId) {
+        @Tag(72) long witnessId,
+        @Tag(920) long processWitnessId) {
     static final RecordCodec<MemberReport> CODEC = new RecordCodec<>(MemberReport.class);
 
     boolean isWaitingToJoin() {

@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +104,8 @@ final class MemberReports implements AutoCloseable {
         }
     }
 
-    /** Starts a new query, and passes its witness ID to {@code callback} on another thread; or 0 if it keeps failing. */
-    void queryWitnessId(String address, LongConsumer callback) {
+    /** Starts a new query, and passes the ID that {@code idGetter} reads to {@code callback} on another thread; or 0 if it keeps failing. */
+    void queryWitnessId(String address, ToLongFunction<MemberReport> idGetter, LongConsumer callback) {
         long deadlineNanos = System.nanoTime() + EpochWitnesses.QUERY_TIMEOUT_NANOS;
         queryExecutor.execute(() -> {
             MemberReport report = fetchAnswer(address).report();
@@ -112,7 +113,7 @@ final class MemberReports implements AutoCloseable {
                 LockSupport.parkNanos(MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS));
                 report = fetchAnswer(address).report();
             }
-            callback.accept(report == null ? 0 : report.witnessId());
+            callback.accept(report == null ? 0 : idGetter.applyAsLong(report));
         });
     }
 

@@ -46,7 +46,6 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private record Write(Map<String, byte[]> updates, List<String> deletedKeys, Runnable onDurable) {}
 
     private final ZooKeeperSettings settings;
-    private final long processId = EpochWitnesses.createRandomId();
     private final Executor executor;
     private final Consumer<Throwable> failureHandler;
     /** The current election's writes, used on the state machine's thread. The caller bounds their number. */
@@ -58,11 +57,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private @Nullable EnsembleSupervisor supervisor;
     private @Nullable MemberReplacer replacer;
 
-    // Only the worker uses these four. The connection witness watches only an external ensemble.
+    // Only the worker uses these five. The connection witness watches only an external ensemble.
     private @Nullable WitnessChannel witnessChannel;
     private final ConnectionWitness connectionWitness = new ConnectionWitness();
     private final SuccessorOffers offers = new SuccessorOffers();
     private Set<String> candidateNames = Set.of();
+    private boolean hasEarlierCandidate;
 
     private volatile @Nullable Thread worker;
     private volatile int sessionTimeoutMillis;
@@ -307,6 +307,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                             .map(result -> new String(((OpResult.GetDataResult) result).getData(), UTF_8))
                             .sorted()
                             .toList();
+            hasEarlierCandidate = !candidateIds.stream().allMatch(listener::supportsWriteWitness);
             postTask(() -> listener.handleCandidates(candidateIds));
         }
         candidateNames = names;
@@ -382,16 +383,17 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
         EpochWitnesses witnesses = supervisor == null
                 ? connectionWitness.createEpochWitnesses(handle, electionPath, () -> candidateNames)
-                : supervisor.createEpochWitnesses();
+                : supervisor.createEpochWitnesses(MemberReport::witnessId);
+        EpochWitnesses processWitnesses =
+                supervisor == null ? null : supervisor.createEpochWitnesses(MemberReport::processWitnessId);
         BooleanSupplier isLeader = () -> !isClosed && latch.hasLeadership() && electionPath.equals(latch.getOurPath());
-        EpochWriter writer =
-                new EpochWriter(handle, session, witnesses, witnessChannel, getCoordinatorCount(), isLeader);
-        if (!writer.selectEpoch(contents, ensemble == null ? 1 : ensemble.getQuorumSize())) {
+        EpochWriter writer = new EpochWriter(
+                handle, session, witnesses, processWitnesses, witnessChannel, getCoordinatorCount(), isLeader);
+        if (!writer.selectEpoch(contents, ensemble == null ? 1 : ensemble.getQuorumSize(), hasEarlierCandidate)) {
             return;
         }
         long epochId = session.getStoredEpoch().id();
-        // Every quorum of an embedded ensemble with fewer than three members includes this process.
-        long uptimeId = ensemble != null && !hasWriteWitness() ? processId : session.getStoredEpoch().getUptimeId();
+        long uptimeId = session.getStoredEpoch().getUptime().id();
         byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
         if (replacementEntry != null && replacer != null && ensemble != null) {
             if (replacer.resumeReplacement(ensemble, replacementEntry)) {

@@ -152,7 +152,7 @@ abstract class EnsembleTestBase {
                             .containsExactlyInAnyOrderElementsOf(running.stream()
                                     .map(member -> member.store
                                             .getSupervisor()
-                                            .getRecentWitnessIds()
+                                            .getRecentWitnessIds(MemberReport::witnessId)
                                             .get(member.settings.advertisedAddress()))
                                     .toList()));
         }

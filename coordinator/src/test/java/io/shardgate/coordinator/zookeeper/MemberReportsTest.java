@@ -41,7 +41,7 @@ class MemberReportsTest extends EnsembleTestBase {
                 HistoryProbe _ = startPeer(firstFailure)) {
             CompletableFuture<Long> witnessId = new CompletableFuture<>();
 
-            reports.queryWitnessId(createSettings(1).advertisedAddress(), witnessId::complete);
+            reports.queryWitnessId(createSettings(1).advertisedAddress(), MemberReport::witnessId, witnessId::complete);
 
             assertThat(witnessId.join()).isEqualTo(PEER_WITNESS_ID);
             assertThat(hasFailed).isTrue();
@@ -75,6 +75,7 @@ class MemberReportsTest extends EnsembleTestBase {
                 0,
                 ensemble,
                 List.of(),
-                witnessId);
+                witnessId,
+                0);
     }
 }

@@ -81,6 +81,7 @@ class ProbeTlsTest extends EnsembleTestBase {
                 0,
                 ensemble,
                 List.of(),
+                0,
                 0);
         return new HistoryProbe(settings, 1, () -> report, (callerAddress, _) -> callerAddresses.add(callerAddress));
     }

@@ -127,11 +127,13 @@ public final class MetadataEnsemble {
     public Runnable moveToOtherHosts() {
         Map<String, byte[]> formerContents = copyContents();
         Runnable recordRestore = witnesses.saveRecords();
+        Runnable restartRecordRestore = epochs.saveRecords();
         Runnable checkerRestore = checker.saveLastEffect();
         restoreContents(formerContents);
         return () -> {
             restoreContents(formerContents);
             recordRestore.run();
+            restartRecordRestore.run();
             checkerRestore.run();
         };
     }
@@ -160,7 +162,7 @@ public final class MetadataEnsemble {
     }
 
     public long getUptimeId() {
-        return version.epoch.getUptimeId();
+        return version.epoch.getUptime().id();
     }
 
     /** Returns whether an epoch has ended before it had write witnesses, which needs no lost write or record. */
@@ -271,6 +273,9 @@ public final class MetadataEnsemble {
         private @Nullable WitnessedSession witnessed;
         private @Nullable Runnable pendingEffect;
         private long listingStartNanos = startNanos;
+        /** Not 0 while {@link #witnessed} only resets the witnesses. */
+        private long epochIdAfterReset;
+
         private boolean isStoring;
         private boolean isElected;
 
@@ -285,19 +290,34 @@ public final class MetadataEnsemble {
                 context.coverage()
                         .countEvent(epochId == formerEpoch.id() ? "metadata.epochContinued" : "metadata.epochStarted");
                 isElected = true;
-                requireNonNull(client.listener).handleElected(electedContents, epochId, lastVersion.epoch.getUptimeId());
+                requireNonNull(client.listener)
+                        .handleElected(
+                                electedContents,
+                                epochId,
+                                lastVersion.epoch.getUptime().id());
             };
             if (!formerEpoch.hasWriteWitnesses() || !needsWitnesses()) {
-                storeEpoch(epochs.selectEpoch(formerEpoch, !(isExternal && hasClosedConnections)));
+                MetadataEpoch selected = epochs.selectEpoch(formerEpoch, !(isExternal && hasClosedConnections));
+                boolean isNew = selected.id() != formerEpoch.id();
                 hasClosedConnections = false;
-                hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0 && formerEpoch.id() != version.epoch.id();
+                hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0 && isNew;
+                if (isNew && !needsWitnesses() && !hasEarlierCandidate()) {
+                    epochIdAfterReset = selected.id();
+                    witnessed = WitnessedSession.createReset(COORDINATOR_COUNT, this::createRandomId);
+                    selected = witnessed.getEpoch();
+                }
+                storeEpoch(selected);
             }
             client.notifyInOrder(chooseLatencyNanos(), this::runSteps);
         }
 
+        private boolean hasEarlierCandidate() {
+            return !client.knownCandidateIds.stream().allMatch(requireNonNull(client.listener)::supportsWriteWitness);
+        }
+
         void handleTick() {
             if (witnessed == null && !needsWitnesses()) {
-                MetadataEpoch described = epochs.describeEpoch(version.epoch.id());
+                MetadataEpoch described = epochs.describeEpoch(version.epoch.id(), getUptimeId());
                 if (!described.equals(version.epoch)) {
                     storeEpoch(described);
                 }
@@ -330,6 +350,11 @@ public final class MetadataEnsemble {
                     ? WitnessedSession.Step.PROCEED
                     : witnessed.selectStep(witnesses.listAnswers(), nowNanos / MILLISECOND);
             if (step == WitnessedSession.Step.PROCEED) {
+                if (epochIdAfterReset != 0 && isCurrent()) {
+                    witnessed = null;
+                    storeEpoch(epochs.describeEpoch(epochIdAfterReset, 0));
+                    epochIdAfterReset = 0;
+                }
                 applyEffect();
                 return;
             }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Runs the coordinators' probes, and their rule for the epoch below the format level of write witnesses. */
 final class MetadataEpochs {
@@ -38,6 +39,12 @@ final class MetadataEpochs {
     /** The next process at {@code address} has no continuity record, or a disk that does not match it. */
     void eraseRecord(String address) {
         recordedStatesByAddress.remove(address);
+    }
+
+    /** Returns the action that brings the present records back. */
+    Runnable saveRecords() {
+        Map<String, RestartWitness.State> saved = Map.copyOf(recordedStatesByAddress);
+        return () -> recordedStatesByAddress.putAll(saved);
     }
 
     /** Lets one process answer the others, so that the processes learn of a restart at different times. */
@@ -70,17 +77,24 @@ final class MetadataEpochs {
 
     /** Returns the epoch of an election that has read {@code stored}. Without {@code hasEvidence}, that is a new one. */
     MetadataEpoch selectEpoch(MetadataEpoch stored, boolean hasEvidence) {
-        return describeEpoch(
-                stored.selectNextId(hasEvidence ? listWitnessIds() : List.of(), QUORUM_SIZE, this::createId));
+        long epochId = stored.selectNextId(
+                hasEvidence ? listIds(RestartWitness::getWitnessId) : List.of(), QUORUM_SIZE, this::createId);
+        long uptimeId = epochId != stored.id()
+                ? 0
+                : stored.getUptimeAsEpoch()
+                        .selectNextId(listIds(RestartWitness::getProcessWitnessId), QUORUM_SIZE, this::createId);
+        return describeEpoch(epochId, uptimeId);
     }
 
-    MetadataEpoch describeEpoch(long epochId) {
-        return new MetadataEpoch(epochId, listWitnessIds());
+    MetadataEpoch describeEpoch(long epochId, long uptimeId) {
+        return new MetadataEpoch(epochId, listIds(RestartWitness::getWitnessId))
+                .withUptime(new MetadataEpoch(uptimeId, listIds(RestartWitness::getProcessWitnessId)));
     }
 
-    private List<Long> listWitnessIds() {
+    private List<Long> listIds(Function<RestartWitness, Long> idGetter) {
         return listResponsiveProcesses().stream()
-                .map(process -> getWitness(process).getWitnessId())
+                .map(this::getWitness)
+                .map(idGetter)
                 .toList();
     }
 
