@@ -2,10 +2,13 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
+import io.shardgate.simulator.disk.ContinuitySnapshot;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -69,18 +72,85 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
     }
 
     /** No running process has heard of the later epoch. */
-    @Test
-    void primaryThatAnOperatorHasReplacedGainsNoFollower() {
-        Fault partition = isolateHost(primary);
-        moveCoordinators();
-        scenario.runForMillis(10_000);
-        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
-        writeValue("last");
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void primaryThatAnOperatorHasReplacedGainsNoFollower(boolean isDiskEmpty, boolean isRecovery) {
+        Fault partition = replacePrimaryByOperator(
+                isRecovery
+                        ? new RecoverGroup(0, List.of(primary.getNodeId()), List.of(), List.of())
+                        : new ResumeGroups(List.of()));
 
-        returnCoordinators(new DiskImage());
+        returnCoordinators(isDiskEmpty ? new DiskImage() : oldImage);
         partition.endFault();
 
         assertGroupWaits();
+        if (!isDiskEmpty) {
+            assertOtherFollowerRestoresLastValue();
+        }
+    }
+
+    /** With all of these records, the reports would be those of {@link #groupServesAfterARestartOfAFollowerAndAllCoordinators}. */
+    @Test
+    void deletionOfTheCoordinatorsRecordsStopsAFollowerThatReturnsWithItsOwn() {
+        ContinuitySnapshot followerRecords = new ContinuitySnapshot(follower);
+        Fault partition = replacePrimaryByOperator(new ResumeGroups(List.of()));
+        returnCoordinators(oldImage);
+
+        scenario.cluster.getCoordinators().forEach(Host::cutPower);
+        followerRecords.restoreRecords();
+        follower.startProcess();
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        partition.endFault();
+
+        assertReadIsRefused();
+        assertOtherFollowerRestoresLastValue();
+    }
+
+    @Test
+    void groupServesAfterARestartOfAFollowerAndAllCoordinators() {
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        follower.killProcess();
+
+        restartAllCoordinators();
+        follower.startProcess();
+
+        writeValue("last");
+    }
+
+    /** The reports are those of a replaced primary beside an old disk. */
+    @Test
+    void operatorResumesAGroupWhoseFollowerRebootsAsAllCoordinatorsRestart() {
+        formerEpochId = metadata.getEpochId();
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        follower.cutPower();
+        restartAllCoordinators();
+        follower.startProcess();
+        assertGroupWaits();
+        assertThat(scenario.fetchGroup(0).problem()).contains("group resume --group 0");
+
+        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
+
+        writeValue("last");
+    }
+
+    @Test
+    void followerRebootsBesideADeadMemberAsEachCoordinatorRestartsInTurn() {
+        long uptimeId = metadata.getUptimeId();
+        otherFollower.killProcess();
+        scenario.runForMillis(5_000);
+        for (Host coordinator : scenario.cluster.getCoordinators()) {
+            coordinator.killProcess();
+            follower.cutPower();
+            metadata.deposeLeader(0);
+
+            List.of(coordinator, follower).forEach(Host::startProcess);
+
+            writeValue(coordinator.getNodeId());
+            scenario.runForMillis(3_000);
+        }
+        assertThat(metadata.getUptimeId()).isEqualTo(uptimeId);
     }
 
     @Test
@@ -97,6 +167,21 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
         scenario.awaitFailover(primary);
         assertThat(metadata.getEpochId()).isEqualTo(formerEpochId);
         writeValue("last");
+    }
+
+    private void restartAllCoordinators() {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+    }
+
+    /** Returns the primary's partition. */
+    private Fault replacePrimaryByOperator(AdminCommand command) {
+        Fault partition = isolateHost(primary);
+        moveCoordinators();
+        scenario.runForMillis(10_000);
+        scenario.cluster.runCommand(command, AdminResult.Done.class);
+        writeValue("last");
+        return partition;
     }
 
     private void moveCoordinators() {
@@ -122,8 +207,12 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
     }
 
     private void assertGroupWaits() {
-        scenario.runForMillis(30_000);
+        assertReadIsRefused();
         assertThat(metadata.getEpochId()).isEqualTo(formerEpochId);
+    }
+
+    private void assertReadIsRefused() {
+        scenario.runForMillis(30_000);
         assertThat(scenario.runCommand("GET", "sword").toString())
                 .as("a fresh read after the coordinators' return")
                 .contains("CLUSTERDOWN");

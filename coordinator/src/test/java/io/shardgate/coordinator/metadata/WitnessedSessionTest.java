@@ -84,6 +84,33 @@ class WitnessedSessionTest {
         assertThat(completeSteps(session, 0, 1, 2, 3, 4).id()).isEqualTo(7);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electionBesideARestartedProcessKeepsTheUptimeOnlyWithTheThird(boolean hasThirdAnswered) {
+        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7, List.of())), 0, 1, 2);
+        witnesses.set(1, witnesses.get(1).beginProcess(11));
+        WitnessedSession session = createSession(stored);
+        List.of(0, 1).forEach(index -> witnesses.set(index, witnesses.get(index).recordEpoch(session.getEpoch(), 12)));
+        assertThat(session.selectStep(witnesses, nowMillis)).isEqualTo(Step.WAIT);
+
+        MetadataEpoch next = hasThirdAnswered ? completeSteps(session, 0, 1, 2) : completeSteps(session, 0, 1);
+
+        assertThat(next.id()).isEqualTo(7);
+        assertThat(next.getUptime().id() == stored.getUptime().id()).isEqualTo(hasThirdAnswered);
+        assertThat(next.getUptime().processIds()).contains(11L);
+    }
+
+    /** The third answer may be one that a restored store has brought back. */
+    @Test
+    void writerListsNoRestartedProcessWithoutAMajorityOfTheListedOnes() {
+        WitnessedSession session = createSession(new MetadataEpoch(7, List.of()));
+        completeSteps(session, 0, 1, 2);
+        witnesses.set(1, witnesses.get(1).beginProcess(11));
+        assertThat(session.selectStep(witnesses, nowMillis)).isEqualTo(Step.STORE);
+
+        assertThat(selectStep(session, 0, 1)).isEqualTo(Step.ABORT);
+    }
+
     private WitnessedSession createSession(MetadataEpoch stored) {
         return new WitnessedSession(stored, witnesses.size(), () -> random.nextLong(1, Long.MAX_VALUE));
     }

@@ -47,15 +47,49 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
 
     @Test
     void continuityRecordsCarryTheEpochThroughARestartOfTwoCoordinatorsWithoutTheThird() throws Exception {
-        long formerEpoch = startTenants().metadataEpoch;
+        TestCandidate former = startTenants();
+
+        closeTenants().subList(0, 2).forEach(restarted -> tenants.add(new TestCandidate(restarted)));
+
+        TestCandidate writer = awaitWriter();
+        assertThat(writer.metadataEpoch).isEqualTo(former.metadataEpoch);
+        assertThat(writer.uptimeId).isNotEqualTo(former.uptimeId);
+    }
+
+    /** Otherwise the other two would continue their epoch, although the first has acted in between. */
+    @Test
+    void electionOnMetadataFromBeforeTheUpgradeWaitsForASecondCoordinator() throws Exception {
+        startTenants();
+        List<ZooKeeperSettings> settings = closeTenants();
+        try (CuratorFramework client = ZooKeeperClients.createClient(settings.getFirst())) {
+            client.start();
+            client.delete().forPath(ZooKeeperMetadataStore.FORMAT_PATH);
+            client.setData()
+                    .forPath(
+                            FencedSession.METADATA_PATH,
+                            FencedSession.EPOCH_CODEC.encodeRecord(new MetadataEpoch(7, List.of())));
+
+            TestCandidate alone = new TestCandidate(settings.getFirst());
+            tenants.add(alone);
+
+            MetadataEpoch stored = createAwait()
+                    .until(
+                            () -> FencedSession.EPOCH_CODEC.decodeRecord(
+                                    client.getData().forPath(FencedSession.METADATA_PATH)),
+                            epoch -> epoch.id() != 7);
+            assertThat(stored.request()).as("the request to the witnesses").isNotNull();
+            assertThat(alone.metadataEpoch).isZero();
+        }
+        tenants.add(new TestCandidate(settings.get(1)));
+        assertThat(awaitWriter().metadataEpoch).isNotEqualTo(7);
+    }
+
+    private List<ZooKeeperSettings> closeTenants() {
         List<ZooKeeperSettings> settings =
                 tenants.stream().map(tenant -> tenant.settings).toList();
-
         stopTenants();
         tenants.clear();
-        settings.subList(0, 2).forEach(restarted -> tenants.add(new TestCandidate(restarted)));
-
-        assertThat(awaitWriter().metadataEpoch).isEqualTo(formerEpoch);
+        return settings;
     }
 
     @Test

@@ -42,7 +42,11 @@ class MemberContinuityTest extends EnsembleTestBase {
 
         startCandidate(settings);
 
-        assertThat(awaitElected(1).metadataEpoch == former.metadataEpoch).isEqualTo(isContinued);
+        TestCandidate restarted = awaitElected(1);
+        assertThat(restarted.metadataEpoch == former.metadataEpoch).isEqualTo(isContinued);
+        if (isContinued) {
+            assertThat(restarted.uptimeId).isNotEqualTo(former.uptimeId);
+        }
     }
 
     /** A process on another host cannot delete the record that it outdates, so the operator must. */
