@@ -95,7 +95,7 @@ Below level 5, a writer of 0.3.0 would tell no witness, so the former rules rema
 
 - If one coordinator loses its record while another is down or does too, each group needs its confirmation again. The third cannot know what the other two had recorded.
 - So it does after a fault within about 0.2 s of the upgrade or of a rebooted coordinator's return.
-- Two running processes in one position of the embedded ensemble defeat ZooKeeper. Two coordinators that return to their former hosts, with the records that they had left there, cannot know of an epoch that their successors began. [The members show it](bugs/coordinator-returns-to-former-directory.md#across-hosts).
+- Two running processes in one position of the embedded ensemble defeat ZooKeeper. Two coordinators that return to their former hosts, with the records that they had left there, cannot know of an epoch that their successors began. [The members show it](bugs/coordinator-returns-to-former-directory.md#across-hosts), and two must report after such a restart.
 
 ## Tests
 

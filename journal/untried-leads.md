@@ -8,7 +8,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
 | Backup | A feed that resumes after a reused point number may repeat a copy's `lost` event, and then omit the valid writes with those sequences. |
-| Disks | `revokeUnreportedJoin` may let an outdated disk ID outrank a later replacement. |
 | Router | `DataCommands.lacksFloor` may not be inherited when a connection changes event loops. `StoredReplies` keeps a large reply without credit during `TXNVOTES`. |
 | Expiry | A delayed first probe of the clocks, with one member down, may lengthen relative deadlines. |
 | TLS | `CertificatePath.sortChain` drops a second, cross-signed intermediate certificate. |
@@ -16,5 +15,4 @@ Independent model testers and fixers noted these from reading the code. None has
 | Tests | Under other schedules, `LoadSplitTest`, `snapshotKeepsTheDisputedStore` and `ArchiveRestoreTest` each failed once (seen, not traced). `OperatorRecoveryTest` excuses one `BADTOKEN` of a participant, which is a known issue. |
 
 These arguments that no fix exists await an independent attempt to refute them:
-[a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),
-[a readmission beside a lost disk](bugs/readmission-beside-a-lost-disk.md), [a rebooted node beside an isolated router](bugs/isolated-process-and-restarted-node.md), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).
+[processes that are left behind as the coordinators move](bugs/coordinator-returns-to-former-directory.md#after-an-operators-command), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).

@@ -207,8 +207,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Old disks and coordinators
 
-- [An epoch continues after a restore backward and forward (open)](epoch-continues-after-backward-and-forward-restore.md)
+- [An epoch continued after a restore backward and forward](epoch-continues-after-backward-and-forward-restore.md)
 - [A late fence reply of an old disk counted as a complete log](late-fence-reply-counted-as-complete.md)
+- [A revoked join hid the replacement of a disk](revoked-join-hides-replacement.md)
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
 - [An old and an empty disk beside old metadata lost a write](old-and-empty-disk-beside-old-metadata.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)

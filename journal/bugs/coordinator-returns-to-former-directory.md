@@ -34,8 +34,39 @@ On real processes, with the former records put back, release 0.3.0 served the ol
 
 **Cost.** A confirmation takes one more metadata write, and one write of each member file. A primary that fails within that time leaves its group unconfirmed. Members of 0.3.0 keep the range only in memory.
 
-**Still open.** `group resume` and `group recover` confirm a group without its primary, which then knows of no later epoch. After the coordinators' return, that primary and an empty disk have the inputs
-of a run in which the coordinators only restarted while one follower was down and the other lost its disk. That run resumes today. Voiding every confirmation unless a majority of the coordinators has kept running would
-stop both runs. It was not built: it needs a second list of witnesses, one for each process, and would still miss a member that returns to its former host too.
+## After an operator's command
 
-**Tests.** `FormerCoordinatorHostsTest`, whose case with an operator is expected to fail, and four mutants in `metadata_epoch.toml`.
+`group resume` and `group recover` confirm a group without its primary, which then knows of no later epoch. After the coordinators' return, that primary and an old or empty disk lost the later writes.
+They have the inputs of a run in which the coordinators only restarted while one follower was down and the other lost its disk, so we argued that no fix exists. Another model refuted that: no promise
+requires that this run of three faults resumes.
+
+**Invariant.** After a restart of most coordinators, no process joins a group or is appointed until two members have reported that have forgotten nothing, or the group is confirmed as in a new epoch.
+
+**Fix.** Each write lists the coordinators' processes. An election without a majority of them takes a new uptime ID, which suspends every confirmation. Two members on listed disks renew it if
+each has kept running or continues its complete log. An operator's command needs two members too, so one of them reports the later range.
+
+| Attempt | Why it fails |
+|---|---|
+| Start an epoch at such a restart | A power loss beside a dead member would need an operator even with permanent records |
+| Suspend the confirmations at every election | The reboot of a host with the elected coordinator and a follower, beside a dead member, would need an operator |
+| Accept one coordinator that has kept running | It may have been cut off throughout |
+| Change the list of processes in one write | A paused writer on a restored ZooKeeper could list a returned process on an outdated answer |
+| Refuse the commands while the coordinators are on other hosts | A primary that is lost for good would stop its group forever |
+
+Below level 5, and with fewer than three coordinators, the probes carry a second ID for this. With an external ZooKeeper, a restart starts an epoch there anyway.
+
+**Cost.** If most coordinators restart at once while one member is down or blank and another lacks its record, the group waits for the first or for an operator. While two coordinators run 0.3.0, each election counts as such a restart.
+A coordinator's restart adds two metadata writes. An election beside a restarted coordinator waits for the third one's answer, and below level 5 for 10 s if that one is dead.
+
+**Limit.** If a follower also returns to its former directory and record, every running process has the input of its restart with the coordinators, beside a dead member. That run must continue, as after
+a power loss with permanent records. The second model found no refutation, so this is a [limit](../../docs/promises.md#for-operators). Each such record must be deleted.
+
+**Still open.** It argued in the same way for two further runs, which nobody has tried to refute:
+
+| The later writes are lost if | The run with the same input |
+|---|---|
+| A forced recovery has given up two members, which still run or have their records | The coordinators have restarted beside a dead member |
+| The former coordinators have kept running, cut off, beside their copies (not tested) | A partition of the coordinators ends, and a follower reboots beside a dead member |
+
+**Tests.** `FormerCoordinatorHostsTest` at levels 5 and 4, of which `deletionOfTheCoordinatorsRecordsStopsAFollowerThatReturnsWithItsOwn` is the safe way, and `twoMembersThatARecoveryHasGivenUpDoNotServe` is expected to fail. `WitnessedSessionTest`, `MemberContinuityTest` and
+`ExternalEnsembleEpochTest` check the uptime ID, and `metadata_epoch.toml` has nine mutants.

@@ -23,7 +23,14 @@ the same clients as a process that had never stopped. It does not claim them in 
 
 **What remains.** Without the record, two runs give the node the same input: its files, its command line, new incarnations at the coordinators' names, and a client that knows only the stored ones.
 In the first, its host has rebooted and the client is its own router. In the second, it is a copy in another DNS scope, and the client is the original's router, whose
-writes the copy would acknowledge. Permanent continuity records avoid the case. This argument awaits an independent attempt to refute it.
+writes the copy would acknowledge. Permanent continuity records avoid the case.
+
+Another model refuted that in part. A coordinator that continues its own record could announce its predecessors' incarnations, and the node's input would then differ. So could a member of its group
+that has kept running. The argument holds only if all of those have rebooted too. The fix was not built:
+
+- The coordinator's port opens before its record is read, and a connection announces incarnations only once. With `--zookeeper`, the record does not prove that the directory is the original.
+- A client must accept the announced incarnations without claiming them, which needs another field in the greeting.
+- A mistake there loses writes, while this outage ends with the partition.
 
 Release 0.3.0 accepted equal coordinator addresses, and [lost writes](copy-with-equal-addresses.md) in that way.
 

@@ -10,5 +10,6 @@
 next primary's reports. It then succeeds, or fails because the shard was split. Ending the term at every first pin after an election would need no record, but would pause groups that never split.
 
 **Cost.** An automatic split takes 100 ms longer. Such a pin pauses the group's writes like a switchover. The record needs level 5, so the bug remains until `cluster upgrade`.
+Ending the term at each pin below that level would not close it: a request of 0.3.0 names no term, and a primary of 0.3.0 ignores the term.
 
 **Test.** `SplitAdmissionTest.pinPreventsTheSplitWhoseSwitchAFormerCoordinatorHasRequested`.

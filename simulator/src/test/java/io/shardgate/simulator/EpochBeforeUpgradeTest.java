@@ -8,7 +8,6 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,12 +41,17 @@ class EpochBeforeUpgradeTest {
         assertThat(metadata.getEpochId()).isNotEqualTo(firstEpochId);
     }
 
+    /** The coordinators have the same input after a write of an earlier release that the ensemble has lost. */
     @Test
-    @ExpectedFailure("the primary after the zone's crash")
-    void primaryIsLostWithTheLeaderOfAnExternalEnsemble() {
+    void operatorResumesAGroupWhosePrimaryIsLostWithTheLeaderOfAnExternalEnsemble() {
         restartOnLaterRelease();
+        crashZoneOfPrimary();
+        assertThat(scenario.fetchGroup(0).problem()).contains("group resume --group 0");
 
-        assertFailoverAfterZoneCrash();
+        scenario.cluster.runCommand(new AdminCommand.ResumeGroups(List.of(0)), AdminResult.Done.class);
+
+        scenario.submitDeposit();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 
     @Test
@@ -55,19 +59,20 @@ class EpochBeforeUpgradeTest {
         restartOnLaterRelease();
         scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
 
-        assertFailoverAfterZoneCrash();
+        crashZoneOfPrimary();
+
+        assertThat(scenario.cluster.findPrimary(0))
+                .as("the primary after the zone's crash")
+                .isNotNull();
     }
 
-    private void assertFailoverAfterZoneCrash() {
+    private void crashZoneOfPrimary() {
         metadata.setExternal(true);
         List.of(scenario.getElectedCoordinator(), scenario.getPrimary(0)).forEach(Host::cutPower);
         metadata.setAvailable(false);
         scenario.runForMillis(2_000);
         metadata.setAvailable(true);
         scenario.runForMillis(30_000);
-        assertThat(scenario.cluster.findPrimary(0))
-                .as("the primary after the zone's crash")
-                .isNotNull();
     }
 
     private void restartOnLaterRelease() {

@@ -8,10 +8,12 @@ import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +89,29 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
         if (!isDiskEmpty) {
             assertOtherFollowerRestoresLastValue();
         }
+    }
+
+    /** The reports are those of a restart of the coordinators beside a dead member. */
+    @Test
+    @ExpectedFailure("a fresh read after the coordinators' return")
+    void twoMembersThatARecoveryHasGivenUpDoNotServe() {
+        List<Fault> partitions = List.of(isolateHost(primary), isolateHost(follower));
+        moveCoordinators();
+        StorageHost successor = scenario.startDuplicate(follower, new DiskImage(), false);
+        scenario.runForMillis(10_000);
+        scenario.cluster.runCommand(
+                new RecoverGroup(0, List.of(primary.getNodeId()), List.of(), List.of()), AdminResult.Done.class);
+        writeValue("last");
+
+        List.of(successor, otherFollower).forEach(Host::killProcess);
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        coordinatorReturn.run();
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        scenario.cluster.getRouters().forEach(Host::startProcess);
+        partitions.forEach(Fault::endFault);
+
+        assertGroupWaits();
     }
 
     /** With all of these records, the reports would be those of {@link #groupServesAfterARestartOfAFollowerAndAllCoordinators}. */

@@ -5,6 +5,7 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
@@ -12,9 +13,11 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
@@ -59,6 +62,41 @@ class ReplacementOnOldMetadataTest {
 
         scenario.runUntil(newHost::isVerified);
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    /** The first report has a list from before the follower's last join, and the range of a later epoch. */
+    @Test
+    void revokedJoinDoesNotOutrankALaterDisk() {
+        StorageHost stale = replaced;
+        Fault partition = isolateHosts(stale);
+        follower.killProcess();
+        follower.startProcess();
+        scenario.runForMillis(5_000);
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        follower.replaceImage(new DiskImage());
+        follower.startProcess();
+        scenario.runUntil(() -> follower.isVerified() && !follower.getStatus().isBlank());
+        long newDiskId = follower.getStatus().diskId();
+        stale.killProcess();
+        follower.killProcess();
+        scenario.network.dropMessages(hasType(JoinGrant.class).and(hasReceiver(stale)));
+        restoreMetadata(scenario.cluster.getMetadata().copyContents());
+        partition.endFault();
+        List.of(stale, follower).forEach(Host::startProcess);
+        scenario.runUntil(() -> stale.getStatus().minListVersion() > 0);
+
+        List<Fault> delays = List.of(scenario.cutFromCoordinators(primary), scenario.cutFromCoordinators(follower));
+        restoreMetadata(oldMetadata);
+        scenario.runForMillis(3_000);
+        delays.forEach(Fault::endFault);
+        scenario.runForMillis(3_000);
+
+        Membership stored = StoredMetadata.decodeEntries(
+                        scenario.cluster.getMetadata().copyContents())
+                .groups()
+                .getFirst()
+                .membership();
+        assertThat(stored.getMember(follower.getNodeId()).diskId()).isEqualTo(newDiskId);
     }
 
     @ParameterizedTest

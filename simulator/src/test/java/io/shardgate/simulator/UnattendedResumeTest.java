@@ -143,18 +143,9 @@ class UnattendedResumeTest {
     }
 
     @Test
-    @ExpectedFailure("the group commits without an operator")
-    void epochBeginsWhileOnlyALostDiskCouldCommitAReadmission() {
-        beginEpochDuringReadmission();
-
-        assertThat(scenario.runCommand("SET", "key", "value").isError())
-                .as("the group commits without an operator")
-                .isFalse();
-    }
-
-    @Test
     void operatorResumesAGroupWhoseReadmissionCannotCommit() {
         beginEpochDuringReadmission();
+        assertThat(scenario.fetchGroup(0).problem()).contains("group resume --group 0");
 
         scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
 

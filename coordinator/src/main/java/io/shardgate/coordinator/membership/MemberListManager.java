@@ -90,18 +90,22 @@ final class MemberListManager {
         }
         long version = Math.max(newer.version() + 1, minListVersion);
         if (own.precedesRangeOf(Math.max(reported.version(), minListVersion))) {
-            members.replaceAll(member -> revokeUnreportedJoin(member, reported, version));
+            members.replaceAll(member -> revokeUnreportedJoin(member, reported));
         }
         Membership merged = new Membership(version, List.copyOf(members), own.groupIdentity());
         LOGGER.warn("groupId={}: the metadata was behind a member; restored {}", group.id, merged);
         state.setMembership(group, merged);
     }
 
-    /** A join that {@code reported} lacks may have been granted after a later metadata epoch, without the terms of that epoch. */
-    private static Member revokeUnreportedJoin(Member member, Membership reported, long version) {
+    /**
+     * A join that {@code reported} lacks may have been granted after a later metadata epoch, without the terms of that epoch. The entry keeps its
+     * list version, because its disk may have been replaced since.
+     */
+    private static Member revokeUnreportedJoin(Member member, Membership reported) {
         return reported.hasIncarnation(member.nodeId(), member.incarnation())
                 ? member
-                : new Member(member.nodeId(), member.address(), 0, member.diskId(), version, member.location());
+                : new Member(
+                        member.nodeId(), member.address(), 0, member.diskId(), member.listVersion(), member.location());
     }
 
     private void sendListFences() {

@@ -59,7 +59,7 @@ final class EpochWriter {
         MetadataEpoch stored = session.getStoredEpoch();
         if (!stored.hasWriteWitnesses() || !needsWitnesses(contents)) {
             long selectedId = epochWitnesses.selectEpochId(stored, restartQuorumSize);
-            if (selectedId != stored.id() && !needsWitnesses(contents) && !hasEarlierCandidate && !resetWitnesses()) {
+            if (selectedId != stored.id() && mayPrecedeUpgrade(contents) && !hasEarlierCandidate && !resetWitnesses()) {
                 return false;
             }
             long uptimeId = selectedId != stored.id() ? 0 : selectUptimeId(stored, restartQuorumSize);
@@ -107,6 +107,10 @@ final class EpochWriter {
                         processWitnesses == null
                                 ? new MetadataEpoch(uptimeId, List.of())
                                 : processWitnesses.describeEpoch(uptimeId));
+    }
+
+    private boolean mayPrecedeUpgrade(Map<String, byte[]> contents) {
+        return contents.containsKey(MetadataStore.FORMAT_KEY) && !needsWitnesses(contents);
     }
 
     private boolean resetWitnesses() throws KeeperException, InterruptedException {

@@ -2,7 +2,9 @@ package io.shardgate.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.metadata.MetadataEpoch;
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.file.ContinuityDirectory;
 import java.util.ArrayList;
@@ -63,7 +65,11 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
         List<ZooKeeperSettings> settings = closeTenants();
         try (CuratorFramework client = ZooKeeperClients.createClient(settings.getFirst())) {
             client.start();
-            client.delete().forPath(ZooKeeperMetadataStore.FORMAT_PATH);
+            int formatLevel = FormatLevels.WRITE_WITNESSES - 1;
+            client.setData()
+                    .forPath(
+                            ZooKeeperMetadataStore.FORMAT_PATH,
+                            StoredMetadata.encodeEntry(new FormatRecord(formatLevel), formatLevel));
             client.setData()
                     .forPath(
                             FencedSession.METADATA_PATH,

@@ -301,7 +301,10 @@ public final class MetadataEnsemble {
                 boolean isNew = selected.id() != formerEpoch.id();
                 hasClosedConnections = false;
                 hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0 && isNew;
-                if (isNew && !needsWitnesses() && !hasEarlierCandidate()) {
+                if (isNew
+                        && contents.containsKey(MetadataStore.FORMAT_KEY)
+                        && !needsWitnesses()
+                        && !hasEarlierCandidate()) {
                     epochIdAfterReset = selected.id();
                     witnessed = WitnessedSession.createReset(COORDINATOR_COUNT, this::createRandomId);
                     selected = witnessed.getEpoch();

@@ -277,7 +277,8 @@ final class BlockedGroups implements NetworkObserver {
     }
 
     /**
-     * Returns whether a metadata epoch has begun, and the group lacks the serving primary and joined follower that could confirm it. With write
+     * Returns whether a metadata epoch has begun, and the group lacks the serving primary and joined follower that could confirm it. A primary
+     * that needs a new term cannot commit that follower's readmission. With write
      * witnesses, only a rollback or lost continuity records excuse that epoch, and {@code EpochEndsForCause} requires that they have caused it.
      */
     boolean isUnconfirmedWithout(StorageHost missingHost) {
@@ -300,7 +301,8 @@ final class BlockedGroups implements NetworkObserver {
                         || confirmation.metadataEpoch() != cluster.getMetadata().getEpochId())
                 && (joinedStatuses.size() < 2
                         || joinedStatuses.stream()
-                                .noneMatch(status -> status.isServing() && status.term() == lastTerm));
+                                .noneMatch(status ->
+                                        status.isServing() && !status.needsNewTerm() && status.term() == lastTerm));
     }
 
     private GroupRecord readGroup(int groupId) {
