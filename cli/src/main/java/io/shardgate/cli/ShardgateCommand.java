@@ -121,8 +121,19 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
         return new String[] {"shardgate " + getClass().getPackage().getImplementationVersion()};
     }
 
-    /** Refuses an option before a subcommand, as in {@code move --dir D list}, which picocli would ignore. */
+    /**
+     * Refuses an argument with bytes that the JVM could not decode, which would name another key or file, and an option before a
+     * subcommand, as in {@code move --dir D list}, which picocli would ignore.
+     */
     private static int executeLastCommand(ParseResult result) {
+        for (int index = 0; index < result.originalArgs().size(); index++) {
+            if (result.originalArgs().get(index).indexOf('\uFFFD') >= 0) {
+                throw new ParameterException(
+                        result.commandSpec().commandLine(),
+                        "argument " + (index + 1)
+                                + " is not valid text in the current locale; pass it in UTF-8, and set LC_ALL=C.UTF-8");
+            }
+        }
         for (ParseResult parent = result; parent.hasSubcommand(); parent = parent.subcommand()) {
             CommandSpec subcommand = parent.subcommand().commandSpec();
             for (OptionSpec option : parent.matchedOptions()) {

@@ -47,6 +47,19 @@ class LauncherTest {
                 .contains("Usage: shardgate storage");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"LANG=xx_XX.UTF-8", "LC_CTYPE=UTF-8", "LANG=C.utf8 LC_TIME=xx_XX.UTF-8"})
+    void decodesArgumentsInLocaleThatIsNotInstalled(String variables) {
+        String script = "env -u LC_ALL -u LC_CTYPE " + variables + " \"$0\" status $'--Zo\\xc3\\xab'";
+        runProgram("bash", "-c", script, LAUNCHER).assertFailure("Unknown option: '--Zoë'");
+    }
+
+    @Test
+    void refusesArgumentThatTheLocaleCannotDecode() {
+        runProgram("bash", "-c", "LC_ALL=C.UTF-8 \"$0\" changes --from file:///absent --tag $'Zo\\xeb'", LAUNCHER)
+                .assertFailure("is not valid text in the current locale");
+    }
+
     @Test
     void reportsJvmStartupError() {
         runProgramWithEnvironment(Map.of("JAVA_TOOL_OPTIONS", "-agentlib:absent"), LAUNCHER, "storage", "--help")

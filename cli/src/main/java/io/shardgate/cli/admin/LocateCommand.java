@@ -24,9 +24,6 @@ public final class LocateCommand implements Runnable {
 
     @Override
     public void run() {
-        if (key.indexOf('\uFFFD') >= 0) {
-            throw new CliException("KEY is not valid text in the current locale; set LC_ALL=C.UTF-8");
-        }
         ClusterStatus status = admin.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
                 .status();
         if (status.shardCount() == 0) {
