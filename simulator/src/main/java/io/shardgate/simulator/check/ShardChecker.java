@@ -151,10 +151,11 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
             if (requestId == null) {
                 checkRead(host, call, reply);
             } else if (!isRequestIdRefusal(reply.reply()) && !isUpgradeRefusal(reply.reply())) {
-                if (mayBeLateCancellation(envelope, call.request(), reply)) {
-                    checkWriter(host, history, call.request(), reply);
-                } else {
+                if (!mayBeLateCancellation(envelope, call.request(), reply)) {
                     checkWrite(host, history, new String(requestId, ISO_8859_1), call.request(), reply);
+                } else if (!reply.isDuplicate()) {
+                    // A retry that has joined its original shares that reply, whatever epoch it names.
+                    checkWriter(host, history, call.request(), reply);
                 }
             }
             history.shownSequence = Math.max(history.shownSequence, reply.sequence());
