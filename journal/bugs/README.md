@@ -470,6 +470,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`status` said `ready` while a group could not commit](ready-without-quorum.md)
 - [A new cluster secret locked the coordinators out of an existing ZooKeeper](secret-change-with-external-zookeeper.md)
 - [A router accepted a wrong password under an uninstalled locale](secret-variable-locale.md)
+- [`--allow-temporary-fence` excused a promoted replica](temporary-fence-excused-promotion.md)
 - [`--tag` selected another player under an uninstalled locale](tag-under-missing-locale.md)
 - [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)
 - [One host's scrapes delayed `/ready`](shared-scrapes.md)

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Protocol;
@@ -437,12 +439,17 @@ class TransferFaultTest {
         }
     }
 
-    @Test
-    void followFailsIfAReplicaIsPromotedBeforeItsEnd() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followFailsIfAReplicaIsPromotedBeforeItsEnd(boolean allowsTemporaryFence) throws IOException {
         try (ValkeyServer replica = new ValkeyServer(directory)) {
             synchronizeReplica(replica);
-            try (RunningCommand command =
-                    startTransfer(routerPort, "import", formatUrl(valkey.getPort()), "--follow")) {
+            try (RunningCommand command = startTransfer(
+                    routerPort,
+                    "import",
+                    formatUrl(valkey.getPort()),
+                    "--follow",
+                    "--allow-temporary-fence=" + allowsTemporaryFence)) {
                 await().atMost(WAIT_TIMEOUT)
                         .untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
                 replica.getClient().replicaofNoOne();

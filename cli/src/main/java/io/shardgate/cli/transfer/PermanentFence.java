@@ -3,8 +3,10 @@ package io.shardgate.cli.transfer;
 import io.shardgate.cli.text.CliException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,6 +22,9 @@ final class PermanentFence {
 
     /** Keeps a replica that has since disconnected, because it may have been promoted. */
     private final List<String> replicaAddresses = new ArrayList<>();
+
+    /** The addresses at which a replica of the source has answered. */
+    private final Set<String> verifiedAddresses = new HashSet<>();
 
     /** Throws a CliException unless the source is a primary. */
     PermanentFence(Endpoint source, ServerConnection connection, boolean allowsTemporaryFence) throws IOException {
@@ -66,6 +71,7 @@ final class PermanentFence {
 
     private List<String> saveServers(boolean setsFence) throws IOException {
         List<String> failures = new ArrayList<>();
+        List<String> promotedAddresses = new ArrayList<>();
         new SourceFence(connection).saveSettings().forEach(failure -> failures.add("it " + failure));
         Map<String, String> sourceInfo = connection.readInfo("replication");
         addReplicas(sourceInfo);
@@ -77,8 +83,12 @@ final class PermanentFence {
                 // Behind address translation, the address may be that of an unrelated server.
                 if (!ServerIdentity.isReplica(info)
                         || !info.getOrDefault("master_replid", "").equals(sourceInfo.get("master_replid"))) {
+                    if (verifiedAddresses.contains(address)) {
+                        promotedAddresses.add(address);
+                    }
                     throw new CliException("that server does not replicate the source, and may have other writes");
                 }
+                verifiedAddresses.add(address);
                 addReplicas(info);
                 SourceFence fence = new SourceFence(replica);
                 if (setsFence) {
@@ -88,6 +98,12 @@ final class PermanentFence {
             } catch (CliException | IOException e) {
                 failures.add("replica=" + address + " cannot be fenced: " + e.getMessage());
             }
+        }
+        if (!promotedAddresses.isEmpty()) {
+            // A later fence cannot undo those writes, so allowsTemporaryFence does not apply.
+            throw new CliException(
+                    "every key of the source was copied, but each of replicas=" + promotedAddresses
+                            + " does not replicate it any longer, and may have other writes; repeat the import from the present primary");
         }
         return failures;
     }
