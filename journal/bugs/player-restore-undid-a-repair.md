@@ -7,6 +7,10 @@ history. On a busy shard, that was the gap after the recovery, which hid that th
 
 **Fix.** A write of the player after a later forced recovery counts as missing history. The refusal and `missingHistory` have every cause.
 
-**Cost.** Nearly every player's restore across a forced recovery needs `--allow-incomplete-history`.
+**Second fix.** An independent model tester of the operator's tools duplicated a sword with the runbook's other repair, which undoes the surviving side: only losses of the player's own shard had counted. Now a loss of any
+shard that the point before the time lacks counts too. Sequences of different shards have no order, so any later write of the player is enough. A time between the recovery and the repair is not refused: the archive
+cannot tell a repair from another write, and the runbook says so.
 
-**Tests.** `TagHistoryTest.writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade` and `laterGapDoesNotHideARestoredLoss`.
+**Cost.** Nearly every player's restore across a forced recovery of any group needs `--allow-incomplete-history`.
+
+**Tests.** `TagHistoryTest.writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade`, `writeAfterAForcedRecoveryOfAnotherShardMayUndoThisSideOfATrade` and `laterGapDoesNotHideARestoredLoss`.

@@ -242,6 +242,10 @@ public final class HistoryReader {
         return consistentMillis;
     }
 
+    RestorePoint getLastPoint() {
+        return historyPoint;
+    }
+
     /** Returns whether the last point that was read has the write of {@code key}'s shard with {@code sequence}. */
     boolean hasWrite(byte[] key, long sequence) {
         return historyPoint

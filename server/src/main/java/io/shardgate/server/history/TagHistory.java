@@ -14,6 +14,7 @@ import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.Arguments;
 import java.io.IOException;
 import java.time.Instant;
@@ -36,6 +37,7 @@ public final class TagHistory implements HistoryReader.Listener {
     private final HashTag tag;
     private final Instant time;
     private final PointName baseName;
+    private final RestorePoint basePoint;
     private final ShardChain baseChain;
     private final UploaderClockCheck clockCheck;
     private final ArchivedRows rows;
@@ -59,7 +61,7 @@ public final class TagHistory implements HistoryReader.Listener {
         baseName = PointName.findLastAt(names, time)
                 .flatMap(name -> PointName.findLastCutBy(names, name))
                 .orElseThrow(() -> new IOException(formatAbsence(time)));
-        RestorePoint basePoint = archive.readPoint(baseName);
+        basePoint = archive.readPoint(baseName);
         baseChain = basePoint
                 .findChainOfKey(archive.clusterId(), tag.createKey())
                 .filter(chain -> chain.checkpoint() != null)
@@ -113,15 +115,33 @@ public final class TagHistory implements HistoryReader.Listener {
     }
 
     /**
-     * Describes the first loss that a later write of the tag follows. That write may repair a half-done trade, which the archive
-     * lacks if the tag's part was lost before its upload.
+     * Describes the first loss, in any shard, that a later write of the tag may follow. That write may repair a half-done trade: it
+     * repeats the tag's part, which the archive lacks if it was lost before its upload, or undoes it because the other side was lost.
      */
     Optional<String> findPossibleRepair() {
         return lostRanges.stream()
                 .filter(range -> range.last() < lastLaterSequence)
                 .findFirst()
-                .map(range -> "the shard has since lost its writes from sequence=" + range.first()
+                .map(range -> "the shard has since lost its writes from sequence=" + range.first())
+                .or(() -> lastLaterSequence == 0 ? Optional.empty() : findLossOfOtherShard())
+                .map(loss -> loss
                         + ", so a later write may be the repair of a trade that 'cluster check-trades' had listed");
+    }
+
+    private Optional<String> findLossOfOtherShard() {
+        return reader.getLastPoint().shards().stream()
+                .filter(chain -> !ShardIds.haveCommonSlots(chain.shardId(), baseChain.shardId()))
+                .flatMap(chain -> chain.lostRanges().stream()
+                        .filter(range -> !range.isRestart() && !isInBasePoint(chain.shardId(), range))
+                        .map(range -> "shardId=" + chain.shardId() + " has since lost its writes from sequence="
+                                + range.first()))
+                .findFirst();
+    }
+
+    private boolean isInBasePoint(int shardId, SequenceRange range) {
+        return basePoint.shards().stream()
+                .anyMatch(chain -> ShardIds.haveCommonSlots(chain.shardId(), shardId)
+                        && chain.lostRanges().contains(range));
     }
 
     /** Returns whether a forced recovery has undone the later write with {@code sequence}. The loss of a copy of the cluster may cover live writes. */

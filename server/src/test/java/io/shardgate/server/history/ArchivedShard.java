@@ -50,6 +50,9 @@ final class ArchivedShard implements RecordReader {
     boolean isArchiving = true;
     long backupId = 1;
 
+    /** Further chains of each point, which have no objects. */
+    List<ShardChain> otherChains = List.of();
+
     /** Absent in the points of release 0.3.0. */
     @Nullable
     RetentionRule retention = new RetentionRule(1, 10_000, 3_600_000);
@@ -143,7 +146,7 @@ final class ArchivedShard implements RecordReader {
                         backupId,
                         FormatLevels.MAX_SUPPORTED,
                         List.of(),
-                        List.of(chain),
+                        Stream.concat(Stream.of(chain), otherChains.stream()).toList(),
                         List.of(),
                         0,
                         retention,

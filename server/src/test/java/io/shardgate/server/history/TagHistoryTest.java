@@ -178,6 +178,25 @@ class TagHistoryTest {
     }
 
     @Test
+    void writeAfterAForcedRecoveryOfAnotherShardMayUndoThisSideOfATrade() throws IOException {
+        SequenceRange restart = SequenceRange.createRestartRange(4, 10);
+        shard.otherChains = List.of(new ShardChain(1, 10, 10, List.of(restart), null, 0));
+        shard.runWrite(16_000, "SET {ann} sword");
+        shard.writePoint(20_000);
+        assertThat(readHistory(15_000).findPossibleRepair()).isEmpty();
+        shard.otherChains =
+                List.of(new ShardChain(1, 100, 100, List.of(restart, new SequenceRange(11, 11, 99)), null, 0));
+        shard.writePoint(30_000);
+        assertThat(readHistory(20_000).findPossibleRepair()).isEmpty();
+
+        shard.runWrite(31_000, "DEL {ann}");
+        shard.writePoint(40_000);
+
+        assertThat(readHistory(20_000).findPossibleRepair()).get().asString().contains("shardId=1", "from sequence=11");
+        assertThat(readHistory(30_000).findPossibleRepair()).isEmpty();
+    }
+
+    @Test
     void liveWriteInTheLostRangeOfACopyIsNotLost() throws IOException {
         shard.writePoint(20_000);
         shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0));
