@@ -130,6 +130,10 @@ public final class HistoryReader {
                             .announceLoss(previousSequence, lastSequence);
                 } else if (replayedPosition == null) {
                     listener.handleGap(point, shardId, previousSequence, lastSequence, false);
+                } else if (baseNames.getFirst().number() < archive.readFirstKeptNumber()) {
+                    // The earlier reader may have had these writes, and may not have delivered them before its
+                    // position.
+                    throw createExpiredException(replayedPosition);
                 }
             }
         });
@@ -212,8 +216,7 @@ public final class HistoryReader {
         }
         for (int index = lastIndex + 1; index < names.size(); index++) {
             if (replayedPosition != null && names.get(index).number() > lastName.number() + 1) {
-                throw new DamagedArchiveException(
-                        "the points before position=" + replayedPosition.formatText() + " have expired or are missing");
+                throw createExpiredException(replayedPosition);
             }
             latestMillis = Math.max(latestMillis, PointName.computeCutEndMillis(names, index));
             if (!isLateForReplay(names.get(index))) {
@@ -257,6 +260,11 @@ public final class HistoryReader {
     /** Returns the sequence up to which the history of {@code shardId} was read. */
     long getSequence(int shardId) {
         return feed.getDeliveredSequence(shardId);
+    }
+
+    private static DamagedArchiveException createExpiredException(FeedPosition position) {
+        return new DamagedArchiveException(
+                "the points before position=" + position.formatText() + " have expired or are missing");
     }
 
     private boolean isSkipped(FeedPosition position) {

@@ -177,6 +177,26 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @Test
+    void resumedReaderFailsIfItsWritesExpireBeforeItReadsThem() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.runWrite(12_000, "SET {ann} 2");
+        shard.writeCheckpoint();
+        shard.runWrite(13_000, "SET {ann} 3");
+        shard.writePoint(20_000);
+        HistoryReader resumed = requireNonNull(HistoryReader.resumeAfterWrite(
+                shard.archive, shard.archive.listPoints(), new FeedPosition(2, 20_000, 0, 3, true), null, this));
+
+        shard.archive.recordExpiration(2);
+        shard.archive.deletePointsBefore(2);
+        shard.archive.deleteShardObjectsBefore(0, 2);
+
+        // With a further shard, the expired writes could follow the position.
+        assertThatThrownBy(resumed::readNewPoints)
+                .isInstanceOf(DamagedArchiveException.class)
+                .hasMessageContaining("have expired");
+    }
+
+    @Test
     void readerFailsInAnArchiveThatWasStartedAgain() throws IOException {
         shard.writePoint(20_000);
         reader.readNewPoints();
