@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts of a simulated cluster. Methods that wait do so by running events, and must not be called from one. */
@@ -48,6 +49,7 @@ public final class SimulatedCluster {
     private final List<RouterHost> routers = new ArrayList<>();
     private final List<List<StorageHost>> groups = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
+    private final List<Host> replacedHosts = new ArrayList<>();
     private final Set<Integer> splitShardIds = new HashSet<>();
     private RecordLifetime recordLifetime = RecordLifetime.BOOT;
 
@@ -116,6 +118,7 @@ public final class SimulatedCluster {
         duplicate.changeAddress(hasSameAddress ? formerHost.getAddress() : network.allocateAddress());
         Collections.replaceAll(groups.get(formerHost.getGroupId()), formerHost, duplicate);
         Collections.replaceAll(hosts, formerHost, duplicate);
+        replacedHosts.add(formerHost);
         return duplicate;
     }
 
@@ -271,6 +274,13 @@ public final class SimulatedCluster {
 
     public List<StorageHost> listStorageHosts() {
         return groups.stream().flatMap(List::stream).toList();
+    }
+
+    /** Includes those that a duplicate has since replaced. */
+    public List<Host> listHostsThatHadWrongClocks() {
+        return Stream.concat(hosts.stream(), replacedHosts.stream())
+                .filter(Host::hasHadWrongClock)
+                .toList();
     }
 
     /** Returns all hosts except the operator's. */

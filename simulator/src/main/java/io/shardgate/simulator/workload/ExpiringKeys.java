@@ -69,8 +69,8 @@ public final class ExpiringKeys implements FeatureLoad {
     }
 
     private long countWrongClocks() {
-        return cluster.getHosts().stream()
-                .filter(host -> host instanceof StorageHost && host.hasHadWrongClock())
+        return cluster.listHostsThatHadWrongClocks().stream()
+                .filter(StorageHost.class::isInstance)
                 .count();
     }
 

@@ -9,7 +9,6 @@ import io.shardgate.server.history.HashTag;
 import io.shardgate.server.history.TagHistory;
 import io.shardgate.simulator.archive.UnreliableReader;
 import io.shardgate.simulator.cluster.SimulatedCluster;
-import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.io.IOException;
@@ -64,8 +63,7 @@ public final class PlayerRestore {
             return;
         }
         context.recordEvent("playerRestore.success", player + " at " + time);
-        if (player.getWriteCount() > 0
-                && cluster.getHosts().stream().filter(Host::hasHadWrongClock).count() <= 1) {
+        if (player.getWriteCount() > 0 && cluster.listHostsThatHadWrongClocks().size() <= 1) {
             checkWrites(player.parseWrites(values.getFields(player.profileKey)));
         }
         RestorePoint lastPoint = archive.readPoint(archive.listPoints().getLast());
