@@ -471,6 +471,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A new cluster secret locked the coordinators out of an existing ZooKeeper](secret-change-with-external-zookeeper.md)
 - [A router accepted a wrong password under an uninstalled locale](secret-variable-locale.md)
 - [`--allow-temporary-fence` excused a promoted replica](temporary-fence-excused-promotion.md)
+- [`changes` ran out of heap on one write within the limits](feed-exhausted-its-heap-on-one-write.md)
+- [A resumed feed omitted a write that expired after its start](resumed-feed-omitted-expired-write.md)
 - [`--tag` selected another player under an uninstalled locale](tag-under-missing-locale.md)
 - [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)
 - [One host's scrapes delayed `/ready`](shared-scrapes.md)

@@ -89,7 +89,8 @@ public final class ChangesCommand implements Callable<Integer> {
         /** A failure of the output is no IOException, because only those of the archive are retried. */
         private void printLine(JsonNode line) {
             try {
-                output.write(JsonText.formatLine(line) + "\n");
+                JsonText.writeLine(output, line);
+                output.write('\n');
             } catch (IOException e) {
                 throw new CliException(String.valueOf(e.getMessage()), e);
             }

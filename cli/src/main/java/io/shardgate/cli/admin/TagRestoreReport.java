@@ -22,17 +22,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The result of {@code backup restore --tag}. It names every later trade, so its lists are in temporary files instead of the heap. */
 final class TagRestoreReport implements AutoCloseable {
     private static final int MAX_LISTED_WRITE_COUNT = 100;
     private static final int MAX_LINE_LENGTH = 400;
-    private static final Pattern SEQUENCE_PATTERN = Pattern.compile("\"sequence\":(\\d+)");
 
+    /** One JSON value. It can exceed the heap, so it never becomes a string. */
+    private interface Line {
+        void writeText(Writer output) throws IOException;
+    }
+
+    /** Each line has a write's sequence, and the next one its JSON. */
     private static final class LineFile implements AutoCloseable {
         private final FileChannel channel;
         private final Writer writer;
@@ -43,9 +48,11 @@ final class TagRestoreReport implements AutoCloseable {
             writer = Channels.newWriter(channel, UTF_8);
         }
 
-        void addLine(String line) {
+        void addWrite(long sequence, JsonNode json) {
             try {
-                writer.append(line).append('\n');
+                writer.write(sequence + "\n");
+                JsonText.writeLine(writer, json);
+                writer.write('\n');
                 lineCount++;
             } catch (IOException e) {
                 throw createWriteException(e);
@@ -60,9 +67,20 @@ final class TagRestoreReport implements AutoCloseable {
             }
         }
 
-        Stream<String> streamLines() throws IOException {
+        /** Each line must be written once, in order. The archive shows a loss only after the write. */
+        Stream<Line> streamLines(LongPredicate lossFilter) throws IOException {
             flushLines();
-            return new BufferedReader(Channels.newReader(channel.position(0), UTF_8)).lines();
+            BufferedReader reader = new BufferedReader(Channels.newReader(channel.position(0), UTF_8));
+            Line nextLine = output -> {
+                // The mark comes first, because a long line is shortened.
+                if (lossFilter.test(Long.parseLong(reader.readLine()))) {
+                    output.append((char) reader.read()).write("\"lost\":true,");
+                }
+                for (int character = reader.read(); character != '\n' && character >= 0; character = reader.read()) {
+                    output.write(character);
+                }
+            };
+            return LongStream.range(0, lineCount).mapToObj(_ -> nextLine);
         }
 
         @Override
@@ -91,12 +109,12 @@ final class TagRestoreReport implements AutoCloseable {
     void addLaterWrite(DecodedWrite write) {
         boolean isListed = laterWriteCount++ < MAX_LISTED_WRITE_COUNT;
         if (isListed || write.isTrade()) {
-            String line = JsonText.formatLine(ChangeJson.formatWrite(write));
+            JsonNode json = ChangeJson.formatWrite(write);
             if (isListed) {
-                laterWrites.addLine(line);
+                laterWrites.addWrite(write.sequence(), json);
             }
             if (write.isTrade()) {
-                laterTrades.addLine(line);
+                laterTrades.addWrite(write.sequence(), json);
             }
         }
     }
@@ -127,8 +145,8 @@ final class TagRestoreReport implements AutoCloseable {
         String text = JsonText.formatIndented(scalars);
         output.write(text.substring(0, text.lastIndexOf('}')).stripTrailing());
         printArray(output, "changes", formatChanges(changes));
-        printArray(output, "laterWrites", markLosses(laterWrites));
-        printArray(output, "laterTrades", markLosses(laterTrades));
+        printArray(output, "laterWrites", laterWrites.streamLines(lossFilter));
+        printArray(output, "laterTrades", laterTrades.streamLines(lossFilter));
         output.write("\n}\n");
     }
 
@@ -136,12 +154,14 @@ final class TagRestoreReport implements AutoCloseable {
         printSection(
                 output, (isApplied ? "Changed " : "Would change ") + changes.size() + " keys", formatChanges(changes));
         printSection(
-                output, "The archive has " + laterWriteCount + " later writes of this tag.", markLosses(laterWrites));
+                output,
+                "The archive has " + laterWriteCount + " later writes of this tag.",
+                laterWrites.streamLines(lossFilter));
         printSection(
                 output,
                 "Of those, " + laterTrades.lineCount
                         + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item.",
-                markLosses(laterTrades));
+                laterTrades.streamLines(lossFilter));
         for (String cause : missingHistory) {
             output.write("These lists are incomplete: " + cause + "\n");
         }
@@ -153,35 +173,38 @@ final class TagRestoreReport implements AutoCloseable {
         laterTrades.close();
     }
 
-    /** The archive shows a loss only after the write. The mark comes first, because a long line is shortened. */
-    private Stream<String> markLosses(LineFile file) throws IOException {
-        return file.streamLines().map(line -> {
-            Matcher match = SEQUENCE_PATTERN.matcher(line);
-            return match.find() && lossFilter.test(Long.parseLong(match.group(1)))
-                    ? "{\"lost\":true," + line.substring(1)
-                    : line;
-        });
+    private static Stream<Line> formatChanges(List<KeyChange> changes) {
+        return changes.stream().map(change -> output -> JsonText.writeLine(output, KeyJson.formatChange(change)));
     }
 
-    private static Stream<String> formatChanges(List<KeyChange> changes) {
-        return changes.stream().map(KeyJson::formatChange).map(JsonText::formatLine);
-    }
-
-    private static void printArray(Writer output, String name, Stream<String> elements) throws IOException {
+    private static void printArray(Writer output, String name, Stream<Line> elements) throws IOException {
         output.write(",\n  \"" + name + "\" : [");
         String separator = "\n    ";
         for (var iterator = elements.iterator(); iterator.hasNext(); separator = ",\n    ") {
-            output.append(separator).append(iterator.next());
+            iterator.next().writeText(output.append(separator));
         }
         output.write(" ]");
     }
 
-    private static void printSection(Writer output, String heading, Stream<String> lines) throws IOException {
+    private static void printSection(Writer output, String heading, Stream<Line> lines) throws IOException {
         output.write(heading + "\n");
         for (var iterator = lines.iterator(); iterator.hasNext(); ) {
-            String line = iterator.next();
-            output.write("  " + (line.length() > MAX_LINE_LENGTH ? line.substring(0, MAX_LINE_LENGTH) + "..." : line)
-                    + "\n");
+            StringBuilder prefix = new StringBuilder();
+            iterator.next().writeText(new Writer() {
+                @Override
+                public void write(char[] characters, int offset, int length) {
+                    prefix.append(characters, offset, Math.min(length, MAX_LINE_LENGTH + 1 - prefix.length()));
+                }
+
+                @Override
+                public void flush() {}
+
+                @Override
+                public void close() {}
+            });
+            output.write(
+                    "  " + (prefix.length() > MAX_LINE_LENGTH ? prefix.substring(0, MAX_LINE_LENGTH) + "..." : prefix)
+                            + "\n");
         }
     }
 }

@@ -1,7 +1,11 @@
 package io.shardgate.cli.text;
 
+import java.io.IOException;
+import java.io.Writer;
 import java.util.HexFormat;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** JSON for a terminal. JSON itself escapes only the control characters below U+0020. */
 public final class JsonText {
@@ -11,6 +15,27 @@ public final class JsonText {
 
     public static String formatLine(JsonNode json) {
         return escapeControlCharacters(json.toString());
+    }
+
+    /** Writes the result of {@link #formatLine} in parts, because it can be six times as long as the largest request. */
+    public static void writeLine(Writer output, JsonNode json) throws IOException {
+        Writer escapingOutput = new Writer() {
+            @Override
+            public void write(char[] characters, int offset, int length) throws IOException {
+                output.write(escapeControlCharacters(new String(characters, offset, length)));
+            }
+
+            @Override
+            public void flush() {}
+
+            @Override
+            public void close() {}
+        };
+        try {
+            JsonMapper.shared().writeValue(escapingOutput, json);
+        } catch (JacksonIOException e) {
+            throw e.getCause();
+        }
     }
 
     public static String formatIndented(JsonNode json) {
