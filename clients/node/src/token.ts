@@ -131,7 +131,8 @@ export function parseToken(clusterId: bigint, text: string): Map<number, bigint>
   for (const [shardId, sequence] of writtenSequences) {
     const isFolded = sequence >= EVICTION_PREFIX;
     if (shardId === SUMMARY_ID || (isFolded && !paddedIds.has(shardId))) {
-      sequences.set(shardId, sequence);
+      // An earlier release folds the summary like any entry, which shows no eviction.
+      sequences.set(shardId, shardId === SUMMARY_ID ? unfoldSequence(sequence) : sequence);
       continue;
     }
     // The entry supersedes its folded ancestors, and is at least as high as the others.

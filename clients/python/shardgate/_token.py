@@ -112,7 +112,8 @@ def parse_token(cluster_id: int, text: str) -> dict[int, int]:
         is_folded = sequence >= _EVICTION_PREFIX
         is_padded = len(id_bytes) > 1 and id_bytes[-1] == 0
         if shard_id == SUMMARY_ID or (is_folded and not is_padded):
-            sequences[shard_id] = sequence
+            # An earlier release folds the summary like any entry, which shows no eviction.
+            sequences[shard_id] = unfold_sequence(sequence) if shard_id == SUMMARY_ID else sequence
             continue
         # The entry supersedes its folded ancestors, and is at least as high as the others.
         inherited = (written_sequences.get(ancestor_id, 0) for ancestor_id in list_ancestor_ids(shard_id))

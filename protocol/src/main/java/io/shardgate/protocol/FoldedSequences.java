@@ -127,13 +127,15 @@ public final class FoldedSequences {
         return isFolded(sequence) ? 0 : sequence;
     }
 
-    /** Returns whether the session of {@code foldedSequence} began before a forced recovery. */
+    /** Returns whether the session of {@code foldedSequence} began before a forced recovery. One without a time has the initial summary's. */
     public static boolean precedesRecovery(
             long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis, long recoveryClusterId) {
         if (isUnreported(foldedSequence)) {
             return recoveryClusterId != 0 && ((foldedSequence ^ recoveryClusterId) & VALUE_MASK) == 0;
         }
         return (foldedSequence & VALUE_MASK)
-                <= (getKind(foldedSequence) == TIME_KIND ? recoveryTimeMillis : lastSkippedSequence);
+                <= (getKind(foldedSequence) == TIME_KIND
+                        ? Math.max(SessionSummaries.INITIAL, recoveryTimeMillis)
+                        : lastSkippedSequence);
     }
 }

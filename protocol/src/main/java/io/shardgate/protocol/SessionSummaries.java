@@ -26,7 +26,7 @@ public final class SessionSummaries {
         return FoldedSequences.foldSequence(SessionToken.NO_SEQUENCE, summary);
     }
 
-    /** Returns the entry of a shard that has none. An earlier release may have folded {@code summary}, which then counts as an eviction. */
+    /** Returns the entry of a shard that has none. */
     public static long getDefaultEntry(long summary) {
         return FoldedSequences.isFolded(summary) ? markEviction(summary) : SessionToken.NO_SEQUENCE;
     }

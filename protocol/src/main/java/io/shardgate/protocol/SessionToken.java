@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -108,7 +109,20 @@ public final class SessionToken {
         if (end == HEADER_LENGTH || token.readVarint(HEADER_LENGTH) != SessionSummaries.ENTRY_ID) {
             return token;
         }
-        return token.dropEntry(HEADER_LENGTH).withSummary(token.readVarint(token.skipVarint(HEADER_LENGTH)));
+        // An earlier release folds the summary like any entry, which shows no eviction: that would have removed the
+        // summary first.
+        return token.dropEntry(HEADER_LENGTH)
+                .withSummary(FoldedSequences.unfoldSequence(token.readVarint(token.skipVarint(HEADER_LENGTH))));
+    }
+
+    /** Returns whether a token holds a folded entry for each of {@code shardIds} and their ancestors. */
+    public static boolean canHoldEntries(List<Integer> shardIds) {
+        return shardIds.stream()
+                        .flatMapToInt(ShardIds::streamPath)
+                        .distinct()
+                        .map(shardId -> getVarintLength(shardId) + 1 + MAX_VARINT_LENGTH)
+                        .sum()
+                <= MAX_ENTRIES_LENGTH;
     }
 
     public long getSummary() {
@@ -250,8 +264,10 @@ public final class SessionToken {
         for (SessionToken source : List.of(this, other)) {
             for (int offset = HEADER_LENGTH; offset < source.getEntriesEnd(); offset = source.skipEntry(offset)) {
                 int shardId = (int) source.readVarint(offset);
-                // The summary covers both branches, and would not be comparable with the other branch's sequence.
-                if (!usesSummary(shardId) && !other.usesSummary(shardId)) {
+                // The summary covers both branches. Merged with a sequence it would be 0, which is stricter than any
+                // summary but one.
+                if (mergedSummary == SessionSummaries.UNKNOWN_SHARDS
+                        || (!usesSummary(shardId) && !other.usesSummary(shardId))) {
                     merged = merged.raiseEntry(
                             shardId,
                             FoldedSequences.mergeSequences(
@@ -265,11 +281,15 @@ public final class SessionToken {
 
     /** Returns this token with all entries folded, except that of {@code keptShardId}. */
     public SessionToken foldOtherEntries(int keptShardId) {
+        return mapOtherEntries(keptShardId, FoldedSequences::foldExactly);
+    }
+
+    private SessionToken mapOtherEntries(int keptShardId, LongUnaryOperator entryMapper) {
         SessionToken token = createEmpty(getClusterId()).withSummary(summary);
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
             int shardId = (int) readVarint(offset);
             if (shardId != keptShardId) {
-                token = token.raiseEntry(shardId, FoldedSequences.foldExactly(getInheritedSequence(shardId)));
+                token = token.raiseEntry(shardId, entryMapper.applyAsLong(getInheritedSequence(shardId)));
             }
         }
         return token.raiseEntry(keptShardId, getSequence(keptShardId))
@@ -318,10 +338,13 @@ public final class SessionToken {
         return token;
     }
 
-    /** Adds the summary of a stored reply from {@code homeShardId}. {@link SessionSummaries#UNKNOWN_SHARDS} replaces the other entries. */
+    /**
+     * Adds the summary of a stored reply from {@code homeShardId}. {@link SessionSummaries#UNKNOWN_SHARDS} lowers the other entries to 0. They
+     * stay, because an earlier release ignores the summary.
+     */
     public SessionToken addSummary(long replySummary, int homeShardId) {
         SessionToken token = replySummary == SessionSummaries.UNKNOWN_SHARDS
-                ? createEmpty(getClusterId()).raiseEntry(homeShardId, getSequence(homeShardId))
+                ? mapOtherEntries(homeShardId, entry -> FoldedSequences.foldSequence(0))
                 : this;
         return token.withSummary(SessionSummaries.mergeSummaries(summary, replySummary));
     }

@@ -1,22 +1,21 @@
 package io.shardgate.simulator;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends the calls of the client libraries of earlier releases. */
 class EarlierClientTest extends RecoveryFixture {
@@ -41,20 +40,20 @@ class EarlierClientTest extends RecoveryFixture {
 
     @Test
     void tradeWithoutEntriesIsRefusedAfterALostWriteOnItsParticipant() {
-        String handshake = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(survivor);
-        assertThat(runCall(handshake, "-1 0 lost INCR " + key).getElement(2)).hasToString("1");
+        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 lost INCR " + key).getElement(2))
+                .hasToString("1");
         recoverFrom(survivor, lag);
 
-        assertThat(runCall(handshake, "-1 0 trade " + formatTrade()).getElement(2))
+        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2))
                 .as("the trade of a session with a lost write")
                 .matches(reply ->
                         reply.hasErrorPrefix("BADTOKEN") && reply.getText().contains("upgrade the client"));
-        assertThat(runCall(handshake + " ENTRIES", "-1 0 trade " + formatTrade())
+        assertThat(runCall(EARLIER_HANDSHAKE + " ENTRIES", "-1 0 trade " + formatTrade())
                         .getElement(2))
                 .hasToString("[1, [OK, OK]]");
-        assertThat(runCall(handshake, "-1 0 reversed TXN 2 GET " + key + " 2 GET " + otherKey)
+        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 reversed TXN 2 GET " + key + " 2 GET " + otherKey)
                         .getElement(2))
                 .hasToString("[1, [traded, traded]]");
     }
@@ -67,51 +66,66 @@ class EarlierClientTest extends RecoveryFixture {
         runCall("MULTIPLEX POOLS", "-1 0 trade " + formatTrade());
 
         for (int readIndex = 0; readIndex < 10; readIndex++) {
-            assertThat(runCall("MULTIPLEX POOLS TRANSACTIONS SPLITS", entry + " 0  GET " + key)
-                            .getElement(2))
+            assertThat(runCall(EARLIER_HANDSHAKE, entry + " 0  GET " + key).getElement(2))
                     .hasToString("traded");
         }
     }
 
-    /** The library has evicted the entry of its write. */
+    /** A library of 0.3.0 sends the same call whether it has evicted the entry of a lost write or never had one, so only a summary is safe. */
     @Test
-    @ExpectedFailure("the read of a session with a lost write")
-    void callWithoutAnEntryIsRefusedAfterALostWrite() {
-        String handshake = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
-        StorageHost survivor = scenario.getAsyncFollower(0);
-        Fault lag = stopReplicationTo(survivor);
-        runCall(handshake, "-1 0 lost INCR " + key);
-        recoverFrom(survivor, lag);
+    void callWithoutAnEntryIsRefusedAfterALostWriteOnlyWithASummary() {
+        long startSummary = scenario.router.getRouter().getStartSummary();
+        loseWrite(this::incrementCounter);
 
-        assertThat(runCall(handshake, "-1 0  GET " + key).getElement(2))
-                .as("the read of a session with a lost write")
-                .matches(Reply::isError);
+        assertThat(readWithSummary(startSummary).getText()).startsWith("BADTOKEN");
+        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0  GET " + key).getElement(2).isNull())
+                .as("the read of a new session")
+                .isTrue();
     }
 
-    /** A library of 0.3.0 ignores the pushed vote of a participant for which it has an entry, and folds that entry. */
-    @Test
-    @ExpectedFailure("the read of a lost part after GETREPLY")
-    void lostPartIsRefusedAfterGetReplyWithAnExistingEntry() {
-        String handshake = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
-        StorageHost survivor = scenario.getAsyncFollower(0);
-        Fault lag = stopReplicationTo(survivor);
-        assertThat(runCall(handshake, "-1 0 trade " + formatTrade()).getElement(2))
-                .hasToString("[1, [OK, OK]]");
-        scenario.runForMillis(2_000);
-        recoverFrom(survivor, lag);
-        Reply firstRead = runCall(handshake, "-1 0  GET " + key);
-        assertThat(firstRead.getElement(2).isNull()).as("the part is lost").isTrue();
+    /** A library of 0.3.0 ignores the pushed vote of a participant for which it has an entry, even one from after the recovery. */
+    @ParameterizedTest
+    @ValueSource(strings = {"GETREPLY", "CANCELREQUEST"})
+    void lookupOfATradeWithALostPartIsRefused(String commandName) {
+        loseWrite(this::runTrade);
 
-        Reply lookup =
-                runCall(handshake, "-1 1  GETREPLY " + otherKey + " trade").getElement(2);
-        if (lookup.hasErrorPrefix("BADTOKEN")) {
-            return;
-        }
-        assertThat(lookup.toString()).contains("[1, [OK, OK]]");
-        long entry = FoldedSequences.foldSequence(getNewEntry(firstRead));
-        assertThat(runCall(handshake, entry + " 1  GET " + key).getElement(2))
-                .as("the read of a lost part after GETREPLY")
-                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+        assertThat(runLookup(commandName).toString()).startsWith("-BADTOKEN").contains("upgrade the client");
+    }
+
+    @Test
+    void lookupOfATradeWithALostPartIsRefusedByARouterThatMissedTheRecovery() {
+        disconnectRouterFromCoordinators();
+        loseWrite(this::runTrade);
+
+        assertThat(runLookup("GETREPLY").toString()).startsWith("-BADTOKEN");
+    }
+
+    @Test
+    void lookupOfATradeWaitsForItsParticipant() {
+        runTrade();
+        recoverFrom(scenario.getAsyncFollower(0), () -> {});
+        scenario.cluster.waitUntilHealthy();
+        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+        members.forEach(StorageHost::killProcess);
+        assertThat(runLookup("GETREPLY").toString()).startsWith("-TIMEOUT");
+
+        members.forEach(StorageHost::startProcess);
+        scenario.cluster.waitUntilHealthy();
+
+        assertThat(runLookup("GETREPLY").toString()).contains("[1, [OK, OK]]");
+    }
+
+    /** Returns the reply after the trade's parts have been resolved. */
+    private String runTrade() {
+        Reply reply = runCall(EARLIER_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2);
+        assertThat(reply).hasToString("[1, [OK, OK]]");
+        scenario.runForMillis(2_000);
+        return reply.toString();
+    }
+
+    private Reply runLookup(String commandName) {
+        return runCall(EARLIER_HANDSHAKE, "-1 1  " + commandName + " " + otherKey + " trade")
+                .getElement(2);
     }
 
     @Test
@@ -122,7 +136,6 @@ class EarlierClientTest extends RecoveryFixture {
 
     /** After a trade, a library of 0.3.0 folds the summary like any entry. */
     @Test
-    @ExpectedFailure("the read of a lost write after TOKENMERGE")
     void lostWriteIsRefusedAfterAMergeWithAFoldedSummary() {
         assertThat(readLostWriteAfterMerge(FoldedSequences::foldSequence))
                 .as("the read of a lost write after TOKENMERGE")
@@ -148,12 +161,7 @@ class EarlierClientTest extends RecoveryFixture {
         assertWriteIsLostAndRefused(merged);
 
         long entry = FoldedSequences.widenIfExact(parseToken(merged).getSequence(0));
-        return runCall("MULTIPLEX POOLS TRANSACTIONS SPLITS", entry + " 1  GET " + key)
-                .getElement(2);
-    }
-
-    private static SessionToken parseToken(String text) {
-        return SessionToken.parseToken(text.getBytes(US_ASCII));
+        return runCall(EARLIER_HANDSHAKE, entry + " 1  GET " + key).getElement(2);
     }
 
     @Test
@@ -189,16 +197,5 @@ class EarlierClientTest extends RecoveryFixture {
 
     private String formatTrade() {
         return "TXN 3 SET " + otherKey + " traded 3 SET " + key + " traded";
-    }
-
-    private Reply runCall(String handshake, String arguments) {
-        RouterConnection connection = new RouterConnection(scenario.router);
-        connection.sendCommand(List.of(handshake.split(" ", -1)), _ -> {});
-        return scenario.awaitResult(
-                callback -> connection.sendCommand(List.of(("CALL 1 " + arguments).split(" ", -1)), callback));
-    }
-
-    private static long getNewEntry(Reply callReply) {
-        return Long.parseLong(callReply.getElement(1).getText());
     }
 }

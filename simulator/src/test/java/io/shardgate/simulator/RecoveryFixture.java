@@ -13,6 +13,8 @@ import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
@@ -25,9 +27,13 @@ import java.util.function.Supplier;
 
 /** A cluster with one counter in shard 0, whose groups lose disks and are recovered. */
 abstract class RecoveryFixture {
+    /** The handshake of the libraries of release 0.3.0, without the options that do not concern entries. */
+    static final String EARLIER_HANDSHAKE = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
+
     final Scenario scenario;
     final String key;
     private int requestCount;
+    private List<Reply> participantPushes = List.of();
 
     RecoveryFixture(int groupCount, int shardCount) {
         this(new Scenario(groupCount, shardCount));
@@ -55,6 +61,12 @@ abstract class RecoveryFixture {
         scenario.runForMillis(100);
         return scenario.network.dropMessages(
                 Scenario.hasReceiver(follower).and(envelope -> envelope.sender() instanceof StorageHost));
+    }
+
+    /** The first router then misses every change of the shard map. */
+    final Fault disconnectRouterFromCoordinators() {
+        return scenario.network.dropMessages(Scenario.hasReceiver(scenario.router)
+                .and(envelope -> scenario.cluster.getCoordinators().contains(envelope.sender())));
     }
 
     /** Restarts the other two members with empty disks. {@code fault} ends while they are stopped. */
@@ -148,7 +160,7 @@ abstract class RecoveryFixture {
 
     /** A router raises these entries in the same way, in a cluster with that many shards. */
     static String evictEntries(String text) {
-        SessionToken token = SessionToken.parseToken(text.getBytes(UTF_8));
+        SessionToken token = parseToken(text);
         for (int shardId = 2; shardId < 200; shardId++) {
             token = token.raiseEntry(shardId, 1);
         }
@@ -162,7 +174,31 @@ abstract class RecoveryFixture {
                 .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
+    /** Sends {@code arguments} as a {@code CALL} on a new connection, and returns the whole reply. */
+    final Reply runCall(String handshake, String arguments) {
+        RouterConnection connection = new RouterConnection(scenario.router);
+        connection.setReplyTimeoutNanos(SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+        connection.sendCommand(List.of(handshake.split(" ", -1)), _ -> {});
+        Reply reply = scenario.awaitResult(
+                callback -> connection.sendCommand(List.of(("CALL 1 " + arguments).split(" ", -1)), callback));
+        participantPushes = connection.listPushes("participants");
+        return reply;
+    }
+
+    /** Returns the shard IDs and sequences that the router has pushed for the last {@link #runCall}, each push after its call ID. */
+    final String formatParticipantPushes() {
+        return participantPushes.toString();
+    }
+
+    static long getNewEntry(Reply callReply) {
+        return Long.parseLong(callReply.getElement(1).getText());
+    }
+
+    static SessionToken parseToken(String text) {
+        return SessionToken.parseToken(text.getBytes(UTF_8));
+    }
+
     static long getSequence(String token) {
-        return SessionToken.parseToken(token.getBytes(UTF_8)).getSequence(0);
+        return parseToken(token).getSequence(0);
     }
 }

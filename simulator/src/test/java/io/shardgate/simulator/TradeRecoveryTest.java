@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -235,10 +235,8 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read after the eviction")
     void evictedParticipantOfAStoredReplyIsRefusedIfItsRouterMissedTheFirstRecovery() {
-        Fault partition = scenario.network.dropMessages(Scenario.hasReceiver(scenario.router)
-                .and(envelope -> scenario.cluster.getCoordinators().contains(envelope.sender())));
+        Fault partition = disconnectRouterFromCoordinators();
         loseParticipantPart();
         Reply firstRead = scenario.awaitResult(callback -> RouterConnection.sendSingleCommand(
                 scenario.cluster.getRouters().getLast(), List.of("SESSION", "NEW", "GET", otherKey), callback));
@@ -252,6 +250,28 @@ class TradeRecoveryTest extends RecoveryFixture {
         assertThat(readCounter(evictEntries(token)))
                 .as("the read after the eviction")
                 .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
+    @Test
+    void storedReplyLowersTheSummaryOfACallIfItsRouterMissedTheFirstRecovery() {
+        disconnectRouterFromCoordinators();
+        loseParticipantPart();
+
+        runCall(EARLIER_HANDSHAKE + " ENTRIES", "-1 1  GETREPLY " + otherKey + " trade");
+
+        assertThat(formatParticipantPushes())
+                .endsWith(SessionSummaries.ENTRY_ID + ", " + SessionSummaries.INITIAL + "]]");
+    }
+
+    @Test
+    void storedReplyDoesNotHideAnEvictedLostWriteIfItsRouterMissedTheFirstRecovery() {
+        disconnectRouterFromCoordinators();
+        String token = evictEntries(loseWrite(this::incrementCounter));
+        runTrade("NEW", key);
+
+        Reply lookup = scenario.runCommand("SESSION", token, "GETREPLY", otherKey, "trade");
+
+        assertThat(readCounter(lookup.getElement(0).getText())).asString().startsWith("-BADTOKEN");
     }
 
     @Test

@@ -3,9 +3,11 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,44 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
 
         assertThat(readCounter(tokenBeforeRecovery)).asString().startsWith("-BADTOKEN");
         assertThat(readCounter(token)).asString().startsWith("-BADTOKEN");
+    }
+
+    /** A library of 0.3.0 ignores the summary, and keeps the entry that a push gives it. */
+    @Test
+    void lookupOfAnEarlierLibraryGivesItAnEntryForEachShard() {
+        runForToken(trade);
+
+        runCall(EARLIER_HANDSHAKE, "-1 1  GETREPLY " + homeKey + " trade");
+
+        assertThat(formatParticipantPushes()).isEqualTo("[[1, 0, 0]]");
+    }
+
+    /** A library of 0.3.0 sends only the entries of a token that it resumes. */
+    @Test
+    void tokenOfALookupKeepsAnEntryForEachShardThroughAMerge() {
+        runForToken(trade);
+        String writeToken = runForToken("SESSION NEW REQID plain SET " + key + " 2");
+
+        String token = runForToken("SESSION " + writeToken + " GETREPLY " + homeKey + " trade");
+
+        assertThat(List.of(
+                        token,
+                        runForToken("SESSION NEW GETREPLY " + homeKey + " trade"),
+                        scenario.runCommand("TOKENMERGE", writeToken, token).getText()))
+                .map(RecoveryFixture::getSequence)
+                .containsOnly(FoldedSequences.foldSequence(0));
+    }
+
+    /** The range of a forced recovery at this level names no cluster, like that of a restore. */
+    @Test
+    @ExpectedFailure("the trade of a session with a lost write")
+    void tradeWithoutEntriesIsRefusedAfterALostWriteOnItsParticipant() {
+        loseWrite(() -> runCall(EARLIER_HANDSHAKE, "-1 0 lost INCR " + key).toString());
+
+        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 trade TXN 2 INCR " + homeKey + " 2 INCR " + key)
+                        .getElement(2))
+                .as("the trade of a session with a lost write")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
     @Test

@@ -147,7 +147,10 @@ public final class FormatLevelManager {
         level = newLevel;
         context.writer.putEntry(new FormatRecord(newLevel));
         context.writer.setFormatLevel(newLevel);
-        context.writer.runWhenDurable(() -> durableLevel = newLevel);
+        context.writer.runWhenDurable(() -> {
+            durableLevel = newLevel;
+            state.recoveryRecords.setDurableFormatLevel(newLevel);
+        });
     }
 
     /** Includes the other processes, so that an outdated elected coordinator does not call its own level current. */

@@ -4,6 +4,7 @@ import io.shardgate.coordinator.metadata.LostRangesRecord;
 import io.shardgate.coordinator.metadata.LostRangesRecord.KnownCopy;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import java.util.HashMap;
@@ -17,11 +18,18 @@ public final class RecoveryRecords {
     private final Map<Integer, LostRangesRecord> recordsByShardId = new HashMap<>();
     private final MapPublisher publisher;
     private long minRecoveryTimeMillis = MapUpdate.NO_RECOVERY_TIME_MILLIS;
+    private int durableFormatLevel;
 
     RecoveryRecords(MetadataWriter writer, MapPublisher publisher, StoredMetadata stored) {
         this.writer = writer;
         this.publisher = publisher;
+        durableFormatLevel = writer.getFormatLevel();
         stored.lostRanges().forEach(this::putRecord);
+    }
+
+    public void setDurableFormatLevel(int formatLevel) {
+        durableFormatLevel = formatLevel;
+        recordsByShardId.values().forEach(this::raiseMinRecoveryTime);
     }
 
     /** Returns the {@code recoveryTimeMillis} of a new recovery. These times ascend in the whole cluster, whatever the clocks show. */
@@ -77,9 +85,17 @@ public final class RecoveryRecords {
 
     private void putRecord(LostRangesRecord entry) {
         recordsByShardId.put(entry.shardId(), entry);
+        raiseMinRecoveryTime(entry);
+    }
+
+    /** All recoveries without a time count as the earliest, so a session can begin after them only once no further one can follow. */
+    private void raiseMinRecoveryTime(LostRangesRecord entry) {
         for (SequenceRange range : entry.lostRanges()) {
-            if (range.recoveryTimeMillis() >= minRecoveryTimeMillis) {
-                minRecoveryTimeMillis = range.recoveryTimeMillis() + 1;
+            long timeMillis = range.isRestart() || durableFormatLevel < FormatLevels.SHARD_SPLITS
+                    ? range.recoveryTimeMillis()
+                    : Math.max(MapUpdate.NO_RECOVERY_TIME_MILLIS, range.recoveryTimeMillis());
+            if (timeMillis >= minRecoveryTimeMillis) {
+                minRecoveryTimeMillis = timeMillis + 1;
                 publisher.publishMinRecoveryTime(minRecoveryTimeMillis);
             }
         }

@@ -21,13 +21,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the participants of the original attempt to a result that comes from a request record. Invariants: a participant's sequence is
  * refused if a forced recovery has lost its original vote or the session's entry; and the home's sequence is read after the participants',
- * which may follow later transactions.
+ * which may follow later transactions. The router may have missed a forced recovery, so neither invariant depends on its shard map.
  */
 final class StoredReplies {
     /** A participant that answers later only costs its session a refusal after a forced recovery that has kept the part. */
@@ -35,6 +36,13 @@ final class StoredReplies {
 
     private static final CallResult UNKNOWN_POOL =
             CallResult.createError(Status.TIMEOUT, "the router does not know the pool of a transaction's participant");
+
+    private static final CallResult LOST_PART = CallResult.createError(
+            Status.BADTOKEN,
+            "a forced recovery has lost a part of the stored transaction; upgrade the client library, or send MULTIPLEX ENTRIES");
+
+    private static final CallResult UNCONFIRMED_PART = CallResult.createError(
+            Status.TIMEOUT, "a participant of the stored transaction has not confirmed its part");
 
     private final TransactionContext context;
     private final BiConsumer<Long, Runnable> poolRefresher;
@@ -63,13 +71,23 @@ final class StoredReplies {
     }
 
     /** Any shard may be a participant, unless the home shows that the record is of no transaction from before the stored votes. */
-    private static CallResult completeWithoutVotes(CallResult result, CallResult votesRead) {
+    private CallResult completeWithoutVotes(CallResult result, CallResult votesRead) {
         if (Arrays.equals(votesRead.reply(), RespValues.NULL)) {
             return result;
         }
         return votesRead.isError() && !UpgradeErrors.isUpgradeError(votesRead.reply())
                 ? votesRead
-                : result.withSummary(SessionSummaries.UNKNOWN_SHARDS);
+                : addAllShards(result).withSummary(SessionSummaries.UNKNOWN_SHARDS);
+    }
+
+    /** A library of release 0.3.0 ignores the summary. In a larger cluster, these entries would evict those of the session's own writes. */
+    private CallResult addAllShards(CallResult result) {
+        List<Integer> shardIds = context.routes().getPools().listShardIds();
+        return SessionToken.canHoldEntries(shardIds)
+                ? result.asTransactionResult(shardIds.stream()
+                        .map(shardId -> new CallResult(Status.DUPLICATE, RespValues.NULL, 0, 0, shardId))
+                        .toList())
+                : result;
     }
 
     /** {@code fallback} runs instead of {@code callback} if the record's votes are unknown. It gets the result of a fresh read of the home. */
@@ -117,61 +135,81 @@ final class StoredReplies {
         }
         CallResult unchecked = home.asTransactionResult(
                 votes.stream().map(vote -> createUncheckedPart(request, vote)).toList());
-        if (!context.routes().hasHadRecovery()) {
-            callback.accept(unchecked);
+        if (!isCheckRequired(request, votes)) {
+            // The session may have begun on another router, after a recovery that has lost a part.
+            callback.accept(unchecked.withSummary(SessionSummaries.INITIAL));
             return;
         }
         PartResults.collectResults(
-                votes.size(),
-                (receiver, index) -> checkPart(request, votes.get(index), receiver),
-                parts -> context.submitPart(request, read, current -> {
-                    CallResult result = current.isError()
-                            ? unchecked
-                            : current.withReply(home.reply()).asTransactionResult(parts);
-                    // The entry of an unchecked part may be evicted, and its loss may precede the session.
-                    boolean isChecked =
-                            !current.isError() && parts.stream().noneMatch(part -> part.status() == Status.DUPLICATE);
-                    callback.accept(isChecked ? result : result.withSummary(SessionSummaries.UNKNOWN_START));
-                }));
+                votes.size(), (receiver, index) -> checkPart(request, votes.get(index), receiver), checks -> {
+                    boolean isChecked = checks.stream().noneMatch(CallResult::isError);
+                    if (!isChecked && request.hasUnreportedEntries()) {
+                        callback.accept(selectRefusal(request, checks));
+                        return;
+                    }
+                    List<CallResult> parts = IntStream.range(0, votes.size())
+                            .mapToObj(index -> checks.get(index).isError()
+                                    ? createUncheckedPart(request, votes.get(index))
+                                    : checks.get(index))
+                            .toList();
+                    context.submitPart(request, read, current -> {
+                        CallResult result = current.isError()
+                                ? unchecked
+                                : current.withReply(home.reply()).asTransactionResult(parts);
+                        // The entry of an unchecked part may be evicted, and its loss may precede the session.
+                        callback.accept(
+                                isChecked && !current.isError()
+                                        ? result
+                                        : result.withSummary(SessionSummaries.UNKNOWN_START));
+                    });
+                });
     }
 
-    /** Raises the part to its shard's current sequence if the shard accepts the vote and the entry, because it refuses an older open-ended entry. */
+    /** An entry without a sequence would lower the vote to 0. A client without {@code ENTRIES} keeps its own entry instead of the vote. */
+    private boolean isCheckRequired(ShardRequest request, List<StoredVote> votes) {
+        return context.routes().hasHadRecovery()
+                || request.hasUnreportedEntries()
+                || votes.stream().anyMatch(vote -> FoldedSequences.lacksSequence(findEntry(request, vote)));
+    }
+
+    /** A client would take {@code BADTOKEN} for the proof that its transaction was not applied. */
+    private static CallResult selectRefusal(ShardRequest request, List<CallResult> checks) {
+        boolean isLost = checks.stream().anyMatch(check -> check.status() == Status.BADTOKEN);
+        return isLost && request.command().type() != CommandType.TXN ? LOST_PART : UNCONFIRMED_PART;
+    }
+
+    /** Returns the shard's current sequence if it accepts the vote and the entry, because it refuses an older open-ended entry; or an error. */
     private void checkPart(ShardRequest request, StoredVote vote, Consumer<CallResult> callback) {
-        CallResult unchecked = createUncheckedPart(request, vote);
+        int shardId = findShardId(vote);
         long[] entries = LongStream.of(vote.prepareSequence(), findEntry(request, vote))
                 .filter(entry -> entry != NO_SEQUENCE)
                 .toArray();
         byte[] key = requireNonNull(findPool(vote)).createKey(vote.slot());
         // This read waits for no lock.
         DataCommand read = CommitCommands.createVotesRead(key, key);
-        long deadlineNanos = context.environment().getNanoTime() + CHECK_TIMEOUT_NANOS;
+        long deadlineNanos = request.hasUnreportedEntries()
+                ? request.deadlineNanos()
+                : context.environment().getNanoTime() + CHECK_TIMEOUT_NANOS;
         PartResults.collectResults(
                 entries.length,
                 (receiver, index) -> context.submitter()
                         .accept(
-                                ShardRequest.createInternal(
-                                        unchecked.shardId(), read, entries[index], null, deadlineNanos),
+                                ShardRequest.createInternal(shardId, read, entries[index], null, deadlineNanos),
                                 receiver),
                 results -> callback.accept(
-                        results.stream().anyMatch(CallResult::isError) ? unchecked : results.getFirst()));
+                        results.stream().filter(CallResult::isError).findFirst().orElse(results.getFirst())));
     }
 
     private CallResult createUncheckedPart(ShardRequest request, StoredVote vote) {
-        long entry = mergeEntry(findEntry(request, vote), FoldedSequences.foldSequence(vote.prepareSequence()));
+        long entry = FoldedSequences.mergeSequences(
+                findEntry(request, vote), FoldedSequences.foldSequence(vote.prepareSequence()));
         SessionToken entries = request.participantEntries();
         if (entries != null) {
             // If this router has missed a split, the part replaces the parent's entry, which also serves the sibling.
-            entry = mergeEntry(entries.getInheritedSequence(findShardId(vote)), entry);
+            entry = FoldedSequences.mergeSequences(entries.getInheritedSequence(findShardId(vote)), entry);
         }
         return new CallResult(
                 Status.DUPLICATE, RespValues.NULL, FoldedSequences.unfoldSequence(entry), 0, findShardId(vote));
-    }
-
-    /** An entry without a sequence is no stricter than a vote, unless the cluster has had a forced recovery. */
-    private long mergeEntry(long sessionEntry, long voteEntry) {
-        return FoldedSequences.lacksSequence(sessionEntry) && !context.routes().hasHadRecovery()
-                ? voteEntry
-                : FoldedSequences.mergeSequences(sessionEntry, voteEntry);
     }
 
     private long findEntry(ShardRequest request, StoredVote vote) {

@@ -28,7 +28,7 @@ public final class RouterConnection {
     private final ArrayDeque<Consumer<Reply>> callbacks = new ArrayDeque<>();
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
-    private final List<Integer> announcedShardIds = new ArrayList<>();
+    private final List<Reply> pushes = new ArrayList<>();
     private long replyTimeoutNanos = 2 * SECOND;
 
     /** Commands that are sent at the same time arrive as one packet. */
@@ -124,7 +124,17 @@ public final class RouterConnection {
 
     /** Returns the last child that the router has announced. */
     public List<Integer> listAnnouncedShardIds() {
-        return List.copyOf(announcedShardIds);
+        return listPushes("shard").stream()
+                .map(shardId -> Integer.parseInt(shardId.getText()))
+                .toList();
+    }
+
+    /** Returns the value of each push with {@code name}, oldest first. */
+    public List<Reply> listPushes(String name) {
+        return pushes.stream()
+                .filter(push -> push.getElement(0).getText().equals(name))
+                .map(push -> push.getElement(1))
+                .toList();
     }
 
     public void closeConnection() {
@@ -155,10 +165,7 @@ public final class RouterConnection {
         parser.appendBytes(Unpooled.wrappedBuffer(bytes));
         while (parser.parseNextReply()) {
             if (parser.isPush()) {
-                Reply push = Reply.convertValue(parser.readValue());
-                if (push.getElement(0).getText().equals("shard")) {
-                    announcedShardIds.add(Integer.parseInt(push.getElement(1).getText()));
-                }
+                pushes.add(Reply.convertValue(parser.readValue()));
                 continue;
             }
             Reply reply = Reply.convertValue(parser.readValue());
