@@ -4,9 +4,10 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Sessions and request IDs
 
-- [A lookup by a library of 0.3.0 hides a trade's lost part (open)](earlier-library-lookup-hides-lost-part.md)
-- [`TOKENMERGE` drops an entry for a library of 0.3.0 (open)](merge-drops-entry-of-earlier-library.md)
-- [A stored reply from a cut-off router hides a lost part (open)](stale-router-hides-lost-part.md)
+- [A lookup by a library of 0.3.0 hid a trade's lost part](earlier-library-lookup-hides-lost-part.md)
+- [`TOKENMERGE` dropped an entry for a library of 0.3.0](merge-drops-entry-of-earlier-library.md)
+- [A stored reply from a cut-off router hid a lost part](stale-router-hides-lost-part.md)
+- [An eviction hid a forced recovery from below format level 4](recovery-without-a-time.md)
 - [A client without `TRANSACTIONS` missed its own trade](call-without-transactions-misses-trade.md)
 - [A cancellation on a deposed primary moved a session back in time](cancellation-rewinds-session.md)
 - [Folding as the protocol page said corrupted an entry](documented-fold-corrupts-entry.md)

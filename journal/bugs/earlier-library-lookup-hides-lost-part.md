@@ -1,4 +1,4 @@
-# A lookup by a library of 0.3.0 hides a trade's lost part (open)
+# A lookup by a library of 0.3.0 hid a trade's lost part
 
 **Found by** an independent model tester of the tokens' summary.
 
@@ -6,4 +6,10 @@
 
 **Cause.** The library keeps its earlier entry, and the router does not refuse the lookup.
 
-**Attempts.** None yet.
+**Fix.** Only `BADTOKEN` lowers an entry of that library, so the lookup is the last call that can be refused. A client without `ENTRIES` now gets a stored reply only once every participant has accepted its vote.
+The router asks even if it knows of no recovery, since it [may have missed one](stale-router-hides-lost-part.md), and until the call's deadline. A lost part gives the lookup `BADTOKEN`.
+A retry gets `TIMEOUT` instead, because the library would report `BADTOKEN` as "not applied".
+
+**Cost.** For such a client, a trade's stored reply takes two more round trips, and is unavailable while a participant is. It never gets the reply of a trade that has lost a part.
+
+**Test.** The tests `lookupOfATrade...` of `EarlierClientTest`.

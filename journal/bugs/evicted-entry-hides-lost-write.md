@@ -20,11 +20,29 @@ A stored reply can show a write that was lost before the session began. If the r
 The same summary ends a suspected bug: a library's first call to a new pool carried no entry, although its imported token had one.
 
 **Cost.** 14 bytes of a token's capacity. A session that has evicted a shard gets one `BADTOKEN` from any recovery of a shard without an entry, even one that it has never used. A merge drops the entries that such a token lacks.
-Beside a coordinator of 0.3.0, the time is unknown, so past recoveries and restores count too. Release 0.2.0 refuses a token with a summary. A recovery below level 4 has no time, and is not covered (`EvictedEntryBeforeUpgradeTest`, an expected failure).
+Beside a coordinator of 0.3.0, the time is unknown, so past recoveries and restores count too. Release 0.2.0 refuses a token with a summary. A recovery below level 4 [has no time](recovery-without-a-time.md).
 
 **Test.** `TradeRecoveryTest`, `SessionTokenTest`, `EarlierClientTest.summaryOfACallIsRefusedOnlyByALaterRecovery`, `clients/testdata/call-scenarios.txt`.
 
-## Earlier libraries (open)
+## Earlier libraries (a limit)
 
 They evict silently. In one run, a session has written a shard and evicted its entry. In the other, the session is new. After a recovery has lost that write, both send `CALL 1 -1 0 "" GET key` on a new connection. The first
-needs `BADTOKEN`, and the second a result, or no such library could use the shard again. Nobody has tried to refute this. `EarlierClientTest.callWithoutAnEntryIsRefusedAfterALostWrite` is an expected failure.
+needs `BADTOKEN`, and the second a result, or no such library could use the shard again. No peer applies, because Valkey and Kvrocks have no tokens.
+
+A model that had not written this argument tried to refute it, from the libraries' code. The router decides what a library stores, so it tried to make the two calls differ:
+
+| Attempt | Result |
+|---|---|
+| Push an entry for every shard, so that only a new session sends -1 | The library evicts beyond 64, and its token beyond about 35. A push does not renew an existing entry, so it evicts the written one first. |
+| Announce one shard, and keep a summary in its entry | A running library keeps the count of its first handshake. It would also ignore the entries of an imported token, and export none that another client could use. |
+| Refuse each call without an entry once, and push a mark for the next | The library's own retry repeats the former entry. After `BADTOKEN` a game opens a new session, as the guide says, which would be refused forever. |
+| Remember the sessions in the router | A call names none, and a session changes connections and routers |
+
+| Case | Verdict |
+|---|---|
+| More shards than the token or the library holds | It holds. That includes a token that a later release has evicted from, because the library ignores the summary. |
+| A trade's participant in 0.2.0 | It holds. That library has no push for entries, so a reply changes only the home's. The router could only refuse all of its trades, which release 0.3.0 executes. |
+| The lookup of a trade from below level 5, without an entry | **Refuted** if a token holds all shards, and fixed: the router pushes each of them at sequence 0. In a larger cluster the first attempt above fails. |
+| The lookup or the retry of such a trade, with an entry from after the recovery | It holds. The library keeps that entry, so only the lookup could be refused. But the [stored state is the same](retried-trade-omits-participant.md) whether the part was lost or kept, and a kept trade would never get its reply. |
+
+The safe way is a current library, or `SESSION`. `EarlierClientTest.callWithoutAnEntryIsRefusedAfterALostWriteOnlyWithASummary`, `TradeRecoveryTest` and `TradeRetryBeforeUpgradeTest` test it.

@@ -18,6 +18,14 @@ had an entry there.
 **Open.** A participant's entry stays open-ended until the session's next use of that shard, and so does one that [spans a failover](merge-with-later-token-hides-lost-write.md). An exact entry at the vote would accept a session
 whose intent survived while its decision was lost. Telling those apart needs the intents that were open at the recovery in each lost range.
 
+Three further designs were examined, and not built:
+
+| Design | Why not |
+|---|---|
+| Store the oldest open intent in each lost range, and add a kind of entry for votes | It changes tokens, three libraries and the ranges. A trade that the fault has interrupted, which is the usual case, would still be refused. |
+| Answer a trade after its resolution, with exact entries | Every trade would take a third durable write in series, and wait for a participant that has failed after its vote |
+| Let `TOKENMERGE` ask the shard whether it accepts the lower sequence | A merge would wait for shards, and search a key for each of them on the event loop |
+
 An independent model tester of this fix found two more cases. The participants of a read-only `TXN` are now exact, in the push too. But a library cannot send the participants' entries with `GETREPLY`,
 so it widens its former entry, which may precede a past recovery; that case has no test.
 

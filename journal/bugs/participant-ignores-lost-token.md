@@ -16,4 +16,7 @@ A `BADTOKEN` could also push a marked entry, with which the retry would pass. Th
 
 **Cost.** One option of `MULTIPLEX`, and one more round trip to connect to a router of 0.3.0. After a forced recovery, an earlier library cannot trade with a participant in a recovered shard until it is upgraded.
 
+**Open.** The refusal needs a recovery at level 5. After an earlier one, such a library still trades on a participant that has lost its session's write. Refusing it for every range without a cluster
+would stop its trades in each restored cluster as soon as the routers are upgraded. `TradeRetryBeforeUpgradeTest` has the expected failure.
+
 **Test.** `TradeRecoveryTest.participantRefusesTheTokenOfALostWrite`, `EarlierClientTest`, `TokenEntriesTest`, `clients/testdata/call-scenarios.txt`.

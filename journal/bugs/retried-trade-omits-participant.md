@@ -28,3 +28,8 @@ through the session's [summary](evicted-entry-hides-lost-write.md). That costs s
 
 **Open.** An independent model tester showed both costs during an upgrade: 476 needless refusals in a cluster with an earlier recovery. A record of level 4 has nothing that orders it against another shard's recovery.
 The time of a UUIDv7 would, but a client's clock could then hide a lost part. That class has the expected failure.
+
+One case had the evidence: if the router has only resent its own `TXNDECIDE`, as in a failover of the home, the reply shows that this attempt has committed. It now records that attempt's votes.
+
+For the rest, no fix seems to exist, but nobody has tried to refute this. The trades X and Z have different homes, and each increments a new key of the shard P. In one run, X commits, a recovery loses its part, and Z commits.
+In the other, they swap places. At level 4, both runs leave the same rows and sequences in all three shards. After the retry of X, the read of P needs `BADTOKEN` in the first run, and a result in the second.

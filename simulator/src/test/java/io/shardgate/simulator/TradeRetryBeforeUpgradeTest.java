@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.testing.ExpectedFailure;
@@ -99,6 +101,26 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
 
         assertThat(readValue(runForToken("SESSION NEW GETREPLY " + homeKey + " plain")))
                 .isEqualTo("traded");
+    }
+
+    @Test
+    void tokenOfATradeWhoseDecisionWasResentIsRefusedOnlyAfterALaterRecovery() {
+        recoverFrom(scenario.getAsyncFollower(0), () -> {});
+        scenario.cluster.waitUntilHealthy();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        StorageHost home = scenario.getPrimary(1);
+        scenario.network.dropMessages(Scenario.hasSender(home).and(Scenario.hasReceiver(scenario.router)));
+        List<Reply> replies = scenario.startPipeline(trade);
+        scenario.runUntilSent(TradeFixture.isCommand(CommandType.TXNDECIDE));
+        scenario.runForMillis(50);
+        home.killProcess();
+        String token = scenario.awaitFirst(replies).getElement(0).getText();
+        assertThat(readCounter(token)).asString().endsWith("traded]");
+
+        recoverFrom(survivor, lag);
+
+        assertWriteIsLostAndRefused(token);
     }
 
     @Test

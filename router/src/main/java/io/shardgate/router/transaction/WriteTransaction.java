@@ -79,7 +79,7 @@ final class WriteTransaction {
             if (CommitCommands.isRetryError(result.reply())) {
                 callback.accept(failure);
             } else if (result.status() == Status.DUPLICATE) {
-                completeDuplicate(result);
+                completeDuplicate(result, List.of());
             } else {
                 callback.accept(result.asTransactionResult(List.of()));
             }
@@ -114,7 +114,8 @@ final class WriteTransaction {
         if (result.sequence() != NO_SEQUENCE && !CommitCommands.isRetryError(reply)) {
             attempts.context.recordVotes(attempts.request, plan, votes);
         }
-        if (RespValues.hasPrefix(reply, COMMIT_PREFIX)) {
+        boolean isCommitted = RespValues.hasPrefix(reply, COMMIT_PREFIX);
+        if (isCommitted) {
             int readerMask = CommitCommands.computeReaderMask(plan.command(), plan.partIndexes());
             attempts.resolver.applyDecision(
                     attemptId, decision.withReaderMask(readerMask).withHomeSequence(result.sequence()), () -> {});
@@ -132,20 +133,26 @@ final class WriteTransaction {
         if (CommitCommands.isRetryError(reply)) {
             attempts.scheduleRetry(reply, this::startAttempt);
         } else if (result.status() == Status.DUPLICATE) {
-            completeDuplicate(result.withReply(reply));
+            completeDuplicate(result.withReply(reply), isCommitted ? votes : List.of());
         } else {
             callback.accept(result.withReply(reply).asTransactionResult(votes));
         }
     }
 
-    /** A record from below format level 5 lacks the original votes. The retry's own would hide a forced recovery between the two. */
-    private void completeDuplicate(CallResult stored) {
+    /**
+     * A record from below format level 5 lacks the original votes. A retry's own would hide a forced recovery between the two, so
+     * {@code originalVotes} is empty unless this attempt is the one that has committed.
+     */
+    private void completeDuplicate(CallResult stored, List<CallResult> originalVotes) {
         storedReplies.addParticipants(
                 attempts.request,
                 requireNonNull(attempts.request.requestId()),
                 stored,
                 callback,
-                _ -> callback.accept(addUnknownParticipants(stored)));
+                _ -> callback.accept(
+                        originalVotes.isEmpty()
+                                ? addUnknownParticipants(stored)
+                                : stored.asTransactionResult(originalVotes)));
     }
 
     /**
