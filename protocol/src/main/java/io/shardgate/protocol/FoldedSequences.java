@@ -133,9 +133,8 @@ public final class FoldedSequences {
         if (isUnreported(foldedSequence)) {
             return recoveryClusterId != 0 && ((foldedSequence ^ recoveryClusterId) & VALUE_MASK) == 0;
         }
+        long timeMillis = Math.max(SessionSummaries.INITIAL, recoveryTimeMillis);
         return (foldedSequence & VALUE_MASK)
-                <= (getKind(foldedSequence) == TIME_KIND
-                        ? Math.max(SessionSummaries.INITIAL, recoveryTimeMillis)
-                        : lastSkippedSequence);
+                <= (getKind(foldedSequence) == TIME_KIND ? timeMillis : lastSkippedSequence);
     }
 }
