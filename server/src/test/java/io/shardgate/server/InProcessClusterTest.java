@@ -62,7 +62,7 @@ class InProcessClusterTest {
 
     private final int basePort = Ports.reserveRange(NODE_IDS.size() * PORTS_PER_PROCESS);
     private final Map<String, StorageProcess> storageProcesses = new HashMap<>();
-    private final AdminClient adminClient = new AdminClient(SECURITY);
+    private AdminClient adminClient = new AdminClient(SECURITY);
     private ContinuityDirectory continuityDirectory = ContinuityDirectory.DEFAULT;
     private CoordinatorProcess coordinator;
     private RouterProcess router;
@@ -298,7 +298,10 @@ class InProcessClusterTest {
                             new RouteProbe("probe", 1)))
                     .isTrue();
             coordinator.close();
+            // The former client may notice the closed connection only after it has sent the next request.
+            adminClient.close();
             startCoordinator();
+            adminClient = new AdminClient(SECURITY);
             storageProcesses.remove(nodeId).close();
             continuityDirectory = laterDirectory;
             startStorage(nodeId);

@@ -162,7 +162,13 @@ class FormatLevelTest {
 
         cluster.getCoordinators().forEach(host -> startWithLevel(host, CURRENT_LEVEL));
 
-        scenario.runUntil(() -> cluster.getCoordinators().stream().noneMatch(Host::isRunning));
+        // The last one hears the members only once it is elected, which needs a second witness.
+        List<Host> remainingHosts = new ArrayList<>(cluster.getCoordinators());
+        scenario.runUntil(() -> {
+            remainingHosts.removeIf(host -> !host.isRunning());
+            cluster.getCoordinators().forEach(Host::startProcess);
+            return remainingHosts.isEmpty();
+        });
     }
 
     @Test

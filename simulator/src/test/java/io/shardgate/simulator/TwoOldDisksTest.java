@@ -107,7 +107,7 @@ class TwoOldDisksTest extends RecoveryFixture {
     void memberThatReturnsLaterKeepsTheWriteAndIsReported(int depositCount, boolean isRestarted, boolean isNewEpoch) {
         loseWriteAfterReadmission(getThirdMemberFault(isRestarted), isNewEpoch);
         long lastIndex = thirdMember.getImage().getLastLogIndex();
-        resumeWithoutLostWrite(depositCount, isNewEpoch);
+        resumeWithoutLostWrite(depositCount);
         scenario.checkers.shards().forgetRows(0, 1);
 
         thirdMember.setPaused(false);
@@ -122,7 +122,7 @@ class TwoOldDisksTest extends RecoveryFixture {
     @ValueSource(booleans = {false, true})
     void tokenOfALostWriteIsRefusedAfterLaterWrites(boolean isNewEpoch) {
         String token = loseWriteAfterReadmission(thirdMember::killProcess, isNewEpoch);
-        resumeWithoutLostWrite(5, isNewEpoch);
+        resumeWithoutLostWrite(5);
 
         assertThat(readCounter(token).toString()).contains("BADTOKEN");
     }
@@ -131,15 +131,14 @@ class TwoOldDisksTest extends RecoveryFixture {
         return isKilled ? thirdMember::killProcess : () -> thirdMember.setPaused(true);
     }
 
-    /** In a new epoch, that takes an operator's wrong assertion that no disk was restored. */
-    private void resumeWithoutLostWrite(int depositCount, boolean isNewEpoch) {
+    /** After a restart of all coordinators, that takes an operator's wrong assertion that no disk was restored. */
+    private void resumeWithoutLostWrite(int depositCount) {
         scenario.checkers.replication().acceptDataLoss(0, 2);
         scenario.network.removeObserver(scenario.checkers.shards());
         scenario.checkers.shards().forgetRows(0, 1);
-        if (isNewEpoch) {
-            scenario.runForMillis(10_000);
-            scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
-        }
+        scenario.runForMillis(10_000);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
         new DamageScenario(scenario).submitDeposits(depositCount);
     }
 
