@@ -251,6 +251,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A power loss during a rebuild needed an operator if the rebuilt member returned at a new address](rebuilding-disk-at-a-new-address.md)
 - [The answer of a crashed coordinator outlived its reboot](answer-of-a-crashed-witness.md)
 - [Two old disks were appointed while the member with the write was joining](appointment-overtakes-a-join.md)
+- [A rebuilt disk that old metadata lacks confirms nothing (open)](rebuilt-disk-beside-old-metadata.md)
 - [An intact primary and follower wait in a new epoch beside a lost disk](readmission-beside-a-lost-disk.md)
 - [A forced recovery on old metadata revived a write that a failover had dropped](recovery-trusts-outdated-appointments.md)
 - [A member on an old disk was verified while it lacked a store](verified-without-a-store.md)

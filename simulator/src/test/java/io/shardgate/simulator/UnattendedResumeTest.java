@@ -10,6 +10,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinOffer;
+import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.topology.Membership;
@@ -189,6 +190,27 @@ class UnattendedResumeTest {
         assertThat(result).as("the result of group resume").isInstanceOf(AdminResult.Done.class);
         assertGroupServes();
         assertThat(scenario.runCommand("GET", "key")).hasToString("value");
+    }
+
+    @Test
+    @ExpectedFailure(SERVING_DESCRIPTION)
+    void rebuiltDiskThatOnlyItsOwnListNamesConfirmsTheGroup() {
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault rebuildDelay = scenario.network.dropMessages(Scenario.hasType(FollowRequest.class));
+        otherFollower.replaceImage(new DiskImage());
+        otherFollower.startProcess();
+        scenario.runForMillis(3_000);
+        rebuildDelay.endFault();
+        Fault listLoss = scenario.network.dropMessages(Scenario.hasType(MembershipUpdate.class)
+                .and(Scenario.hasReceiver(otherFollower).negate()));
+        scenario.runUntil(() -> !otherFollower.getStatus().isBlank());
+
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        listLoss.endFault();
+        startBeforeElection(scenario.cluster.getHosts());
+
+        assertGroupServes();
     }
 
     /** Two restarted members beside a lost disk confirm no epoch, and the metadata lists neither of their disks. */
