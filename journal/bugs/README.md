@@ -328,7 +328,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
-- [The feed refuses its own position after a forced recovery (open)](feed-refuses-position-after-recovery.md)
+- [The feed refused its own position after a forced recovery](feed-refuses-position-after-recovery.md)
+- [A resumed feed called valid writes lost, and did not repeat them](resumed-feed-omitted-writes-after-a-loss.md)
 - [One damaged restore point made all others suspect](damaged-point-made-all-suspect.md)
 - [A feed that repeated a failed read printed unusable positions](retried-feed-had-another-order.md)
 - [A player's restore omitted one of two other players who share a slot](later-trade-omitted-a-player.md)

@@ -305,12 +305,16 @@ public final class WriteFeed {
         }
     }
 
-    /** Returns the slices before a gap, if an earlier point had undelivered writes after {@code previousSequence}. */
+    /**
+     * Returns the slices from {@code previousSequence} to a gap, if an earlier point had undelivered writes. Delivered ones that are lost
+     * do not count, because a feed that has begun after that point must return the same.
+     */
     private List<ChainReader.SegmentSlice> listWaitingSlices(ChainReader reader, long previousSequence)
             throws IOException {
         List<ChainReader.SegmentSlice> slices = new ArrayList<>();
-        if (ShardIds.streamPath(reader.chain().shardId())
-                .anyMatch(id -> openedSequences.getOrDefault(id, 0L) > previousSequence)) {
+        int shardId = reader.chain().shardId();
+        if (ShardIds.streamPath(shardId)
+                .anyMatch(id -> openedSequences.getOrDefault(id, 0L) > getDeliveredSequence(shardId))) {
             List<SegmentName> gaps = new ArrayList<>();
             reader.selectExistingSlices(reader.listSegments(previousSequence), previousSequence, gaps::add).stream()
                     .filter(slice -> !gaps.isEmpty()

@@ -312,6 +312,11 @@ public final class HistoryReader {
                         && (former.sequence() > chain.sequence()
                                 || (hasConflict && !chain.lostRanges().containsAll(former.lostRanges())))) {
                     feed.rewindChain(former, chain, (shardId, previousSequence, lastSequence) -> {
+                        // The consumer discards its lines of this range, and the cluster's writes may have those
+                        // sequences.
+                        if (skippedPosition != null && ShardIds.haveCommonSlots(shardId, skippedPosition.shardId())) {
+                            skippedPosition = null;
+                        }
                         if (replayedPosition == null) {
                             listener.handleGap(name, shardId, previousSequence, lastSequence, true);
                         }

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryReaderTest implements HistoryReader.Listener {
     private final List<DecodedWrite> writes = new ArrayList<>();
+    private final List<FeedPosition> positions = new ArrayList<>();
     private final List<String> gaps = new ArrayList<>();
 
     @TempDir
@@ -101,9 +102,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
         shard.runWrite(21_000, "SET {ann} 3");
         shard.writePoint(2, 30_000);
 
-        FeedPosition position = new FeedPosition(2, 30_000, 0, 1, isMerged);
-        requireNonNull(HistoryReader.resumeAfterWrite(shard.archive, shard.archive.listPoints(), position, null, this))
-                .readNewPoints();
+        resumeReader(new FeedPosition(2, 30_000, 0, 1, isMerged)).readNewPoints();
 
         assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L, 3L);
     }
@@ -145,6 +144,52 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @Test
+    void writesAfterARepeatedLossOfACopyAreRepeatedToo() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.writePoint(20_000);
+        shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0));
+        shard.backupId++;
+        shard.writePoint(4, 40_000);
+        shard.runWrite(41_000, "SET {ann} 2");
+        shard.writePoint(4, 50_000);
+        expectsGaps = true;
+        reader.readNewPoints();
+        FeedPosition position = positions.getLast();
+        writes.clear();
+        gaps.clear();
+
+        resumeReader(position).readNewPoints();
+
+        assertThat(gaps).endsWith("lost 0:2..100");
+        assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L);
+    }
+
+    @Test
+    void resumedReaderHasTheSameLinesAfterALossOfDeliveredWrites() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.runWrite(12_000, "SET {ann} 2");
+        shard.writePoint(20_000);
+        shard.loseWrites();
+        shard.runWrite(21_000, "SET {ann} 3");
+        shard.isArchiving = false;
+        shard.runWrite(22_000, "SET {ann} 4");
+        shard.isArchiving = true;
+        shard.runWrite(23_000, "SET {ann} 5");
+        // The recovery has lost sequence 2, and of the writes before the new chain, only 103 is archived.
+        shard.writeChains(30_000, new ShardChain(0, 104, 105, List.of(new SequenceRange(2, 2, 101)), null, 0));
+        expectsGaps = true;
+        reader.readNewPoints();
+        List<FeedPosition> expectedPositions = List.copyOf(positions);
+        assertThat(expectedPositions).extracting(FeedPosition::sequence).contains(1L, 2L, 105L);
+
+        for (int index = 0; index < expectedPositions.size(); index++) {
+            positions.clear();
+            resumeReader(expectedPositions.get(index)).readNewPoints();
+            assertThat(positions).isEqualTo(expectedPositions.subList(index + 1, expectedPositions.size()));
+        }
+    }
+
+    @Test
     void rebasedErasureHasOnlyItsOwnRequestId() throws IOException {
         shard.runWrite(11_000, "SET {ann} sword");
         WriteResult erasure = new CommandEngine(60_000)
@@ -167,8 +212,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
                 "archive/" + Long.toHexString(shard.archive.clusterId()) + "/points/" + lateName.formatName()));
         shard.runWrite(22_000, "SET {ann} 3");
         shard.writePoint(2, 30_000);
-        HistoryReader resumed = requireNonNull(HistoryReader.resumeAfterWrite(
-                shard.archive, shard.archive.listPoints(), new FeedPosition(2, 30_000, 0, 2, true), null, this));
+        HistoryReader resumed = resumeReader(new FeedPosition(2, 30_000, 0, 2, true));
 
         shard.archive.writePoint(lateName, latePoint);
         resumed.readNewPoints();
@@ -205,6 +249,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
 
     @Override
     public void handleEntry(FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+        positions.add(position);
         if (write != null) {
             writes.add(write);
         }
@@ -216,6 +261,11 @@ class HistoryReaderTest implements HistoryReader.Listener {
                 .as("a gap after previousSequence=" + previousSequence)
                 .isTrue();
         gaps.add((isLost ? "lost " : "gap ") + shardId + ":" + (previousSequence + 1) + ".." + lastSequence);
+    }
+
+    private HistoryReader resumeReader(FeedPosition position) throws IOException {
+        return requireNonNull(
+                HistoryReader.resumeAfterWrite(shard.archive, shard.archive.listPoints(), position, null, this));
     }
 
     private static DataCommand parseCommand(String commandLine) {
