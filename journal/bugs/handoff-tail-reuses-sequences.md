@@ -14,3 +14,6 @@ A field in `Activate` would have needed level 5 in the target's group, and write
 **Test.** `HandoffTailRecoveryTest`. A first version passed without the fix, because a router knew the commit, and because the target's log still had the imported write.
 
 **Review.** Below level 5, an independent model found no fix: the survivor's log is the same whether or not a target of 0.3.0 has reused the sequence. No test runs both cases, so it is a known issue and no limit. `HandoffTailBeforeUpgradeTest` is an expected failure.
+
+**The preview hid that loss.** Its `LAST REPORTED SEQUENCE` came only from the coordinator's memory, which is empty in this case. It now includes the last sequence in each former owner's log, so it exceeds the kept one
+(`previewShowsTheSequenceOfTheWriteThatOnlyTheTargetsLogHas`). The target's `Activate` entry would prove the tail. But the write is dropped only if that log no longer has the imported tail, and `Activate` follows that within milliseconds, so it is gone too.

@@ -2,7 +2,6 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -27,7 +26,7 @@ abstract class HandoffTailFixture extends RecoveryFixture {
     }
 
     /** Returns the tokens of two acknowledged writes: of {@link #tailKey} after the Handoff, and of {@link #key} on the target. */
-    final List<String> recoverWithCommittedTail() {
+    final List<String> loseDisksWithCommittedTail() {
         Fault commitDelay = scenario.appendUncommittedHandoff();
         List<Reply> replies = scenario.startPipeline("SESSION NEW REQID tail SET " + tailKey + " 1");
         scenario.runForMillis(10);
@@ -35,11 +34,11 @@ abstract class HandoffTailFixture extends RecoveryFixture {
         String tailToken = scenario.awaitFirst(replies).getElement(0).getText();
         DiskImage oldImage = source.getImage().createCopy();
 
-        return List.of(tailToken, writeOnTargetAndRecover(oldImage));
+        return List.of(tailToken, writeOnTargetAndLoseDisks(oldImage));
     }
 
     /** Returns the token of the write. */
-    final String writeOnTargetAndRecover(DiskImage oldImage) {
+    final String writeOnTargetAndLoseDisks(DiskImage oldImage) {
         scenario.awaitMove(1);
         assertThat(scenario.fetchShard(0).groupId()).isEqualTo(1);
         discardImportedWrites();
@@ -54,7 +53,6 @@ abstract class HandoffTailFixture extends RecoveryFixture {
         members.forEach(Host::startProcess);
         scenario.cluster.getRouters().forEach(Host::startProcess);
         scenario.runForMillis(5_000);
-        runRecovery(new RecoverGroup(0));
         return token;
     }
 

@@ -5,6 +5,7 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -25,7 +26,8 @@ class HandoffTailRecoveryTest extends HandoffTailFixture {
 
     @Test
     void logOfTheTargetContinuesAWriteThatFollowedTheHandoff() {
-        List<String> tokens = recoverWithCommittedTail();
+        List<String> tokens = loseDisksWithCommittedTail();
+        runRecovery(new RecoverGroup(0));
 
         assertThat(scenario.runCommand("MGET", tailKey, key)).hasToString("[1, 1]");
         assertThat(tokens).map(this::readValue).containsExactly("1", "1");
@@ -53,7 +55,8 @@ class HandoffTailRecoveryTest extends HandoffTailFixture {
         List.of(source, lostRouter).forEach(Host::startProcess);
         scenario.cluster.waitUntilHealthy();
 
-        String token = writeOnTargetAndRecover(oldImage);
+        String token = writeOnTargetAndLoseDisks(oldImage);
+        runRecovery(new RecoverGroup(0));
 
         assertThat(scenario.runCommand("GET", key)).hasToString("1");
         assertThat(scenario.runCommand("GET", tailKey).isNull()).isTrue();

@@ -156,6 +156,13 @@ final class RecoveryPlan {
         return owner != null && owner.isRecovering() && !owner.equals(group);
     }
 
+    /** Includes the logs of former owners, whose writes are lost if they continue no copy. The coordinator may never have had a report. */
+    long findReportedSequence(int shardId) {
+        return streamHistoryViews(answers, shardId)
+                .mapToLong(ShardView::releasedSequence)
+                .reduce(state.getShard(shardId).getSequence(), Math::max);
+    }
+
     /** Returns the highest sequence of the shard that anyone knows of, in any history. */
     long findHighestSequence(int shardId) {
         return Stream.of(

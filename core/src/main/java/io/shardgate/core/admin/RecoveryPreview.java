@@ -30,7 +30,7 @@ public record RecoveryPreview(
      * A shard that the group would own.
      *
      * @param holderId the node, of any group, whose copy would be kept; empty if no running node has one
-     * @param reportedSequence the last one that a primary has reported to the elected coordinator, or 0
+     * @param reportedSequence the last one that a primary has reported to the elected coordinator, or that a former owner has logged; or 0
      */
     public record ShardOutcome(
             @Tag(1) int shardId,
