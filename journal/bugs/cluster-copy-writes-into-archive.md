@@ -25,7 +25,7 @@ reports them in `status`. The first point after `backup stop` and `backup start`
 - The settings now have the version at which their `backupId` began, so a copy that changes an option is still compared with the newer backup.
 
 **Third fix.** The argument for the rest was that a copy which writes first has the input of a cluster that has moved to other hosts. An independent model refuted it for copies of files: a moved cluster may wait for
-`backup stop` and `backup start`, so the two need no different outcomes, and both differ from a restart in the birth times of their directories. From level 5, each point lists those of its members, and a cluster
+`backup stop` and `backup start`, so the two need no different outcomes, and both differ from a restart in the birth times of their directories. Each point lists those of its members, and a cluster
 that has none of them adds no point. One is enough, so members can move in turn. Addresses were rejected, because a copy in another DNS scope keeps them. So were inode numbers, which repeat between volumes, and a lost continuity record, which every reboot causes.
 
 - A conflict was one object, whose deletion made the copy's points trusted. It now has two.
@@ -41,4 +41,11 @@ when every group answers. One listing every 30 s. The two commands are also need
 **Tests.** `CopiedClusterBackupTest`, `FirstWritingCopyTest` (`restoredCloneAddsNoPointToTheOriginalsArchive` for the safe procedure), `SuspectPointsTest`, `BackupContinuityTest.backupStopsBehindANewPointOfAnotherCopy` and `ArchiveRestoreCommandTest`.
 
 **Review.** An independent model confirmed the limit for clones of whole volumes. It refuted it below level 5, where the birth times differ and only the point's format omits them, and without birth times, where
-the change time of an untouched file differs. Those two cases are open.
+the change time of an untouched file differs.
+
+**Fourth fix.** Points list the directories at every level, because 0.3.0 skips that field. A member of 0.3.0 reports none, so the check is off once one has answered; otherwise a rollback would stop the backup.
+Without a birth time, the change time of the file `lock` stands in. On such a file system, the two commands are thus also needed after a change of the owner or the mode of every member's files at once.
+The tests are `CopyBeforeUpgradeTest` and `DataDirectoryTest`.
+
+**Open.** If 0.3.0 wrote the last point, nothing identifies the original's directories, and a member of 0.3.0 identifies none of the copy's. `CopyBeforeUpgradeTest` has an expected failure for the first case.
+Refusing a point that precedes all birth times was considered, and not built. It compares the clocks of different hosts, so a wrong one would stop the backup in an upgrade, and it misses a copy from before an idle original's last point.

@@ -31,6 +31,14 @@ abstract class ClusterCopyFixture extends BackupFixture {
         return SuspectPoints.listReasons(archive, name, archive.readPoint(name).shards());
     }
 
+    final void assertBackupContinuesAfterARestart(ClusterArchive archive) throws IOException {
+        stopServers();
+        long lastNumber = archive.listPoints().getLast().number();
+        startServers();
+        runForSeconds(3);
+        assertThat(archive.listPoints(lastNumber + 1)).anyMatch(PointName::isConsistent);
+    }
+
     final void runFromFiles(Backup files, String value) {
         copyFilesBack(files);
         router.killProcess();

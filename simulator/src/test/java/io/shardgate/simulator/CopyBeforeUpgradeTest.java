@@ -8,26 +8,62 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** At format level 4, a copy in other data directories writes to the original's archive. */
+/** At format level 4, a copy in other data directories runs with the original's archive. */
 class CopyBeforeUpgradeTest extends ClusterCopyFixture {
     CopyBeforeUpgradeTest() {
         super(FormatLevels.TRANSACTIONS);
     }
 
     @Test
-    @ExpectedFailure("the reasons to suspect the copy's restore point")
     void copyInOtherDirectoriesAddsNoPointThatCountsAsTheOriginals() throws IOException {
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(FormatLevels.TRANSACTIONS);
+        assertCopyAddsNoTrustedPoint(startBackup());
+    }
+
+    @Test
+    @ExpectedFailure("the reasons to suspect the copy's restore point")
+    void copyOfTheEarlierReleaseAddsNoPointThatCountsAsTheOriginals() throws IOException {
+        restartMembers(cluster.listStorageHosts(), false);
         ClusterArchive archive = startBackup();
+        stopServers();
+        cluster.listStorageHosts().forEach(host -> host.setReportsDirectoryBirthTime(true));
+
+        assertCopyAddsNoTrustedPoint(archive);
+    }
+
+    @Test
+    void backupContinuesThroughARollbackAndAnUpgradeInOtherDirectories() throws IOException {
+        ClusterArchive archive = startBackup();
+        List<StorageHost> hosts = cluster.listStorageHosts();
+
+        restartMembers(hosts, false);
+        assertBackupContinuesAfterARestart(archive);
+
+        hosts.forEach(StorageHost::recreateDataDirectory);
+        for (List<StorageHost> upgradedHosts : List.of(hosts.subList(0, 1), hosts)) {
+            restartMembers(upgradedHosts, true);
+            assertBackupContinuesAfterARestart(archive);
+        }
+    }
+
+    /** A member of release 0.3.0 reports no birth time. */
+    private void restartMembers(List<StorageHost> hosts, boolean reportsBirthTime) {
+        stopServers();
+        hosts.forEach(host -> host.setReportsDirectoryBirthTime(reportsBirthTime));
+        startServers();
+    }
+
+    private void assertCopyAddsNoTrustedPoint(ClusterArchive archive) throws IOException {
         Backup original = takeBackup();
-        long lastOriginalNumber = archive.listPoints().getLast().number();
+        PointName lastOriginalName = archive.listPoints().getLast();
+        assertThat(archive.readPoint(lastOriginalName).formatLevel()).isEqualTo(FormatLevels.TRANSACTIONS);
 
         cluster.listStorageHosts().forEach(StorageHost::recreateDataDirectory);
         runFromFiles(original, "copy");
 
-        for (PointName point : archive.listPoints(lastOriginalNumber + 1)) {
+        for (PointName point : archive.listPoints(lastOriginalName.number() + 1)) {
             assertThat(listSuspectReasons(archive, point))
                     .as("the reasons to suspect the copy's restore point %s", point)
                     .isNotEmpty();

@@ -118,12 +118,4 @@ class FirstWritingCopyTest extends ClusterCopyFixture {
         assertThat(listSuspectReasons(archive, lastOriginalPoint)).isEmpty();
         assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems()).isEmpty();
     }
-
-    private void assertBackupContinuesAfterARestart(ClusterArchive archive) throws IOException {
-        stopServers();
-        long lastNumber = archive.listPoints().getLast().number();
-        startServers();
-        runForSeconds(3);
-        assertThat(archive.listPoints(lastNumber + 1)).anyMatch(PointName::isConsistent);
-    }
 }

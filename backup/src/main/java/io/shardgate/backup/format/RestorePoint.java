@@ -34,7 +34,7 @@ public record RestorePoint(
         @Tag(6) long regressionNumber,
         @Tag(20) @Nullable RetentionRule retention,
         @Tag(640) List<StoreDifference> differences,
-        @Tag(value = 880, level = 5) List<Long> directoryBirthTimes) {
+        @Tag(880) List<Long> directoryBirthTimes) {
 
     public RestorePoint(
             long backupId,

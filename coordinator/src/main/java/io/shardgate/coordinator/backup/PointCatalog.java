@@ -16,7 +16,6 @@ import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import java.io.IOException;
 import java.util.Collections;
@@ -53,6 +52,9 @@ final class PointCatalog {
 
     /** Those of the members that have answered under these settings. */
     private final Set<Long> directoryBirthTimes = new LinkedHashSet<>();
+
+    /** A member of release 0.3.0 has answered under these settings. Its directory may be one of the last point's. */
+    private boolean hasUnidentifiedDirectory;
 
     private List<StoreDifference> knownDifferences = List.of();
     private @Nullable RestorePoint lastPoint;
@@ -131,7 +133,9 @@ final class PointCatalog {
 
     /** {@code birthTimeNanos} is that of a member's data directory, or 0. */
     void recordDirectory(long birthTimeNanos) {
-        if (birthTimeNanos != 0) {
+        if (birthTimeNanos == 0) {
+            hasUnidentifiedDirectory = true;
+        } else {
             directoryBirthTimes.add(birthTimeNanos);
         }
     }
@@ -163,15 +167,13 @@ final class PointCatalog {
     }
 
     private boolean isOfOtherDirectories(RestorePoint point) {
-        return !point.directoryBirthTimes().isEmpty()
+        return !hasUnidentifiedDirectory
+                && !point.directoryBirthTimes().isEmpty()
                 && Collections.disjoint(directoryBirthTimes, point.directoryBirthTimes());
     }
 
     /** Keeps the directories of absent members, up to a bound. */
     private List<Long> listDirectoryBirthTimes() {
-        if (context.coordinator.writer.getFormatLevel() < FormatLevels.ARCHIVED_DIRECTORIES) {
-            return List.of();
-        }
         return Stream.concat(
                         directoryBirthTimes.stream(),
                         findContinuedPoint().stream().flatMap(point -> point.directoryBirthTimes().stream()))

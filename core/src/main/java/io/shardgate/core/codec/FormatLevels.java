@@ -64,9 +64,6 @@ public final class FormatLevels {
     /** The first level at which each side of a committed transaction keeps a receipt. */
     public static final int TRANSACTION_RECEIPTS = 5;
 
-    /** The first level at which a restore point identifies its members' data directories. An earlier release would report none. */
-    public static final int ARCHIVED_DIRECTORIES = 5;
-
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

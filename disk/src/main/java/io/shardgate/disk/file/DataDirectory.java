@@ -7,12 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** A locked data directory. A storage node's live files are in one subdirectory, so one rename removes them. */
 public final class DataDirectory implements AutoCloseable {
+    private static final String LOCK_FILE_NAME = "lock";
+
     /** Closing any descriptor of a file releases the process's POSIX lock, so a second open must be prevented. */
     private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
 
@@ -32,7 +35,8 @@ public final class DataDirectory implements AutoCloseable {
         }
         FileChannel channel = null;
         try {
-            channel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            channel =
+                    FileChannel.open(root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (channel.tryLock() == null) {
                 throw new IOException("dataDirectory=" + root + " is in use by another process");
             }
@@ -50,12 +54,17 @@ public final class DataDirectory implements AutoCloseable {
         return root;
     }
 
-    /** Returns 0 if the file system has no birth times, for which the JDK substitutes the modification time. */
+    /**
+     * Without a birth time, the JDK reports 0 or the modification time. The substitute is then the change time of the lock file, which is
+     * never written, and which no copy keeps either.
+     */
     public long readBirthTimeNanos() throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(root, BasicFileAttributes.class);
-        return attributes.creationTime().equals(attributes.lastModifiedTime())
-                ? 0
-                : attributes.creationTime().to(TimeUnit.NANOSECONDS);
+        FileTime birthTime = attributes.creationTime();
+        if (birthTime.toMillis() == 0 || birthTime.equals(attributes.lastModifiedTime())) {
+            birthTime = (FileTime) Files.getAttribute(root.resolve(LOCK_FILE_NAME), "unix:ctime");
+        }
+        return birthTime.to(TimeUnit.NANOSECONDS);
     }
 
     public Path getLiveDirectory() {

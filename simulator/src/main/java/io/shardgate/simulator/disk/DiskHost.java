@@ -36,6 +36,7 @@ public abstract class DiskHost extends Host {
     long sentCheckpointBytes;
     long storePaddingBytes;
     long directoryBirthTimeNanos;
+    boolean reportsDirectoryBirthTime = true;
     boolean isCorrupt;
     IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;
@@ -80,6 +81,10 @@ public abstract class DiskHost extends Host {
     public final void recreateDataDirectory() {
         killProcess();
         directoryBirthTimeNanos++;
+    }
+
+    public final void setReportsDirectoryBirthTime(boolean reportsDirectoryBirthTime) {
+        this.reportsDirectoryBirthTime = reportsDirectoryBirthTime;
     }
 
     private void clearRecords() {
