@@ -30,7 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup keeps its settings and its chains, whatever the cluster or the archive loses. */
 class BackupContinuityTest {
@@ -210,8 +213,9 @@ class BackupContinuityTest {
         backup.waitForRestorePoint();
     }
 
-    @Test
-    void groupIsRemovedOnlyAfterItsWritesAreArchived() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void groupIsRemovedOnlyAfterItsWritesAreArchived(int restartedMemberCount) throws IOException {
         cluster.getArchive().setFailureProbability(1);
         ShardChain formerChain = backup.readLastChain(0);
         scenario.submitDeposit();
@@ -219,11 +223,41 @@ class BackupContinuityTest {
         List<AdminResult> results = new ArrayList<>();
         cluster.getAdmin().sendCommand(new AdminCommand.RemoveGroup(0), 60 * SECOND, results::add);
         scenario.runForMillis(8_000);
+        Stream.concat(Stream.of(scenario.getPrimary(0)), cluster.getGroupHosts(0).stream())
+                .distinct()
+                .limit(restartedMemberCount)
+                .forEach(Host::killProcess);
+        scenario.runForMillis(5_000);
+        assertThat(results).isEmpty();
         cluster.getArchive().setFailureProbability(0);
+        // The other group's points must not end the wait either.
+        scenario.runForMillis(10_000);
+        cluster.getGroupHosts(0).forEach(Host::startProcess);
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
         cluster.getGroupHosts(0).forEach(Host::killProcess);
         backup.waitForRestorePoint();
         assertThat(backup.readLastChain(0).checkpoint()).isEqualTo(formerChain.checkpoint());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostGroupIsRemovedOnceItsWritesAreArchivedOrTheBackupHasStopped(boolean isArchived) {
+        cluster.getArchive().setFailureProbability(isArchived ? 0 : 1);
+        scenario.submitDeposit();
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(5_000);
+        cluster.getGroupHosts(0).forEach(Host::killProcess);
+        cluster.getArchive().setFailureProbability(0);
+        List<AdminResult> results = new ArrayList<>();
+        cluster.getAdmin().sendCommand(new AdminCommand.RemoveGroup(0), 60 * SECOND, results::add);
+
+        if (!isArchived) {
+            scenario.runForMillis(30_000);
+            assertThat(results).isEmpty();
+            cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        }
+
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
     }
 
     private void startBackup(long retentionMillis) {

@@ -185,10 +185,7 @@ public final class BackupManager {
     /** Returns why a drained group cannot be removed yet: the log of a move's target lacks the writes from before its copy. */
     public Optional<String> awaitArchivedLog(long requestId, int groupId) {
         Group group = state.getGroups().get(groupId);
-        if (activity == null
-                || group == null
-                || !group.isServing()
-                || !group.getShardIds().isEmpty()) {
+        if (activity == null || group == null || !group.getShardIds().isEmpty()) {
             return Optional.empty();
         }
         BackupRun run = activity.run;
@@ -202,8 +199,8 @@ public final class BackupManager {
                 return Optional.empty();
             }
         }
-        return Optional.of(
-                "the backup has yet to archive the last writes of groupId=" + groupId + "; see 'backup status'");
+        return Optional.of("the backup has yet to archive the last writes of groupId=" + groupId
+                + "; see 'backup status'. If that group is lost, run 'backup stop' first");
     }
 
     public BackupStatus getStatus() {

@@ -33,6 +33,9 @@ final class BackupRun {
     /** The last round whose point has every write that the group had committed at its cut. */
     private final Map<Integer, Long> archivedRoundNumbers = new TreeMap<>();
 
+    /** The last round whose point has every write of every shard, and thus of the absent groups too. */
+    private long completeRoundNumber;
+
     private Map<Integer, Long> archivedIndexes;
     private long roundNumber;
     private long roundStartMillis;
@@ -115,6 +118,9 @@ final class BackupRun {
                                 archivedRoundNumbers.put(groupId, roundNumber);
                             }
                         });
+                        if (cut.isCoveredBy(shards)) {
+                            completeRoundNumber = roundNumber;
+                        }
                         checkpoints.handleRoundEnd();
                         endRound(failure.isEmpty() ? describeCutProblem() : failure);
                     },
@@ -165,7 +171,7 @@ final class BackupRun {
     }
 
     long getArchivedRoundNumber(int groupId) {
-        return archivedRoundNumbers.getOrDefault(groupId, 0L);
+        return Math.max(completeRoundNumber, archivedRoundNumbers.getOrDefault(groupId, 0L));
     }
 
     /** Starts a round like {@link #startRound}, and returns its number. */

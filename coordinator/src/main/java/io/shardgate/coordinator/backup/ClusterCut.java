@@ -47,6 +47,16 @@ record ClusterCut(
         return shards.values();
     }
 
+    /** Returns whether the owner of every shard has answered, and {@code chains} end at their sequences. */
+    boolean isCoveredBy(List<ShardChain> chains) {
+        Map<Integer, Long> ownerSequences = listShards().stream()
+                .filter(ShardCut::isOwner)
+                .collect(Collectors.toMap(ShardCut::shardId, ShardCut::sequence));
+        return ownerSequences.keySet().equals(shardIds)
+                && ownerSequences.equals(
+                        chains.stream().collect(Collectors.toMap(ShardChain::shardId, ShardChain::sequence)));
+    }
+
     List<StoreDifference> listNewDifferences(List<StoreDifference> knownDifferences) {
         return groups.values().stream()
                 .flatMap(group -> group.differences().stream())
