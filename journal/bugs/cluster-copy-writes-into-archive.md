@@ -36,7 +36,7 @@ If the original has had a forced recovery of each written shard by then, it has 
 inconsistent points, as the original would. No peer was run, because Valkey has no archive.
 
 **Cost.** After directories were copied back without a restore, or a copy has run, the backup needs `backup stop` and `backup start`. A started backup adds its first point to an existing archive only
-when every group answers. One listing every 30 s. The two commands are also needed after all directories were moved at once, and a point has about 10 bytes more for each member.
+when every group answers. One listing every 30 s. The two commands are also needed after all directories were moved at once, and a point has about 15 bytes and the node ID more for each member.
 
 **Tests.** `CopiedClusterBackupTest`, `FirstWritingCopyTest` (`restoredCloneAddsNoPointToTheOriginalsArchive` for the safe procedure), `SuspectPointsTest`, `BackupContinuityTest.backupStopsBehindANewPointOfAnotherCopy` and `ArchiveRestoreCommandTest`.
 
@@ -46,6 +46,8 @@ the change time of an untouched file differs.
 **Fourth fix.** Points list the directories at every level, because 0.3.0 skips that field. A member of 0.3.0 reports none, so the check is off once one has answered; otherwise a rollback would stop the backup.
 Without a birth time, the change time of the file `lock` stands in. On such a file system, the two commands are thus also needed after a change of the owner or the mode of every member's files at once.
 The tests are `CopyBeforeUpgradeTest` and `DataDirectoryTest`.
+
+**Fifth fix.** The list kept the directories of former members, and a model tester put one member's copy into such a directory. A point now has one entry for each present member, under its node ID (`copyInAMembersFormerDirectoryAddsNoPoint`).
 
 **Open.** If 0.3.0 wrote the last point, nothing identifies the original's directories, and a member of 0.3.0 identifies none of the copy's. `CopyBeforeUpgradeTest` has an expected failure for the first case.
 Refusing a point that precedes all birth times was considered, and not built. It compares the clocks of different hosts, so a wrong one would stop the backup in an upgrade, and it misses a copy from before an idle original's last point.

@@ -80,6 +80,22 @@ class FirstWritingCopyTest extends ClusterCopyFixture {
     }
 
     @Test
+    void copyInAMembersFormerDirectoryAddsNoPoint() throws IOException {
+        ClusterArchive archive = startBackup();
+        List<StorageHost> hosts = cluster.listStorageHosts();
+        hosts.getFirst().recreateDataDirectory();
+        assertBackupContinuesAfterARestart(archive);
+        Backup original = takeBackup();
+        List<PointName> originalPoints = archive.listPoints();
+
+        hosts.getFirst().returnToFormerDataDirectory();
+        hosts.stream().skip(1).forEach(StorageHost::recreateDataDirectory);
+        runFromFiles(original, "copy");
+
+        assertThat(archive.listPoints()).as("the points after the copy has run").isEqualTo(originalPoints);
+    }
+
+    @Test
     void restoredCloneAddsNoPointToTheOriginalsArchive() throws IOException {
         ClusterArchive archive = startBackup();
         copyFilesBack(takeBackup());

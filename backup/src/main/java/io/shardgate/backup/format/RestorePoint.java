@@ -1,6 +1,7 @@
 package io.shardgate.backup.format;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.BackupSettings;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param regressionNumber the number of the last point in which a shard's {@code firstSequence} decreased, or 0
  * @param retention the newest that any coordinator has used for this archive; absent in a point of release 0.3.0
  * @param differences all that the archive's coordinators have learned of. One that an earlier point lacks makes that point suspect
- * @param directoryBirthTimes identify data directories of the members that have written this run of the backup
+ * @param directories the last known one of each member
  * @param groups lets another coordinator continue the backup; a restore does not use it
  */
 public record RestorePoint(
@@ -34,7 +35,7 @@ public record RestorePoint(
         @Tag(6) long regressionNumber,
         @Tag(20) @Nullable RetentionRule retention,
         @Tag(640) List<StoreDifference> differences,
-        @Tag(880) List<Long> directoryBirthTimes) {
+        @Tag(940) List<MemberDirectory> directories) {
 
     public RestorePoint(
             long backupId,

@@ -97,7 +97,7 @@ public final class BackupManager {
             case CutReply reply -> {
                 areSettingsConfirmed = true;
                 if (activity != null) {
-                    activity.catalog.recordDirectory(reply.directoryBirthTimeNanos());
+                    activity.catalog.recordDirectory(reply.directory());
                     activity.context.handleReply(reply.requestId(), reply);
                 }
             }

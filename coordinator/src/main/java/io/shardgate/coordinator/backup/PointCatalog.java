@@ -16,6 +16,7 @@ import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import java.io.IOException;
 import java.util.Collections;
@@ -24,7 +25,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +53,8 @@ final class PointCatalog {
     /** The known points with the last number, and the later ones whose writes may have taken effect. */
     private final Set<PointName> recentNames = new HashSet<>();
 
-    /** Those of the members that have answered under these settings. */
-    private final Set<Long> directoryBirthTimes = new LinkedHashSet<>();
+    /** Those of the members that have answered under these settings, in the order of their last answers. */
+    private final SequencedSet<MemberDirectory> directories = new LinkedHashSet<>();
 
     /** A member of release 0.3.0 has answered under these settings. Its directory may be one of the last point's. */
     private boolean hasUnidentifiedDirectory;
@@ -131,12 +134,11 @@ final class PointCatalog {
         return "";
     }
 
-    /** {@code birthTimeNanos} is that of a member's data directory, or 0. */
-    void recordDirectory(long birthTimeNanos) {
-        if (birthTimeNanos == 0) {
+    void recordDirectory(@Nullable MemberDirectory directory) {
+        if (directory == null) {
             hasUnidentifiedDirectory = true;
         } else {
-            directoryBirthTimes.add(birthTimeNanos);
+            directories.addLast(directory);
         }
     }
 
@@ -168,19 +170,19 @@ final class PointCatalog {
 
     private boolean isOfOtherDirectories(RestorePoint point) {
         return !hasUnidentifiedDirectory
-                && !point.directoryBirthTimes().isEmpty()
-                && Collections.disjoint(directoryBirthTimes, point.directoryBirthTimes());
+                && !point.directories().isEmpty()
+                && Collections.disjoint(directories, point.directories());
     }
 
-    /** Keeps the directories of absent members, up to a bound. */
-    private List<Long> listDirectoryBirthTimes() {
-        return Stream.concat(
-                        directoryBirthTimes.stream(),
-                        findContinuedPoint().stream().flatMap(point -> point.directoryBirthTimes().stream()))
-                .distinct()
-                .limit(directoryBirthTimes.size()
-                        + 3L * context.state.getGroups().size())
-                .toList();
+    /** Keeps the directories of absent members, but no former one, because a copy may be put there. */
+    private List<MemberDirectory> listDirectories() {
+        Map<String, MemberDirectory> directoriesByNodeId = new TreeMap<>();
+        Stream.concat(
+                        findContinuedPoint().stream().flatMap(point -> point.directories().stream()),
+                        directories.stream())
+                .filter(directory -> context.state.findGroupOf(directory.nodeId()) != null)
+                .forEach(directory -> directoriesByNodeId.put(directory.nodeId(), directory));
+        return List.copyOf(directoriesByNodeId.values());
     }
 
     /** Returns the last point if it has another backupId, and a settings version from after this backup's start. */
@@ -213,7 +215,7 @@ final class PointCatalog {
                 lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber(),
                 getRetentionRule(),
                 cut.mergeDifferences(knownDifferences),
-                listDirectoryBirthTimes());
+                listDirectories());
         boolean isStarting = lastPoint != null
                 && findContinuedPoint().isEmpty()
                 && findPointOfNewerBackup().isEmpty();

@@ -33,7 +33,7 @@ public sealed interface BackupMessage extends Message {
      * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has a majority of them
      * @param maxTimeMillis an upper bound of it, or 0
      * @param disputedTimeMillis the latest of the clocks of a primary without such a majority, or 0
-     * @param directoryBirthTimeNanos that of the member's data directory, or 0 if it is unknown
+     * @param directory absent if the member runs release 0.3.0
      */
     @Tag(value = 483, level = 4)
     record CutReply(
@@ -45,8 +45,11 @@ public sealed interface BackupMessage extends Message {
             @Tag(20) long minTimeMillis,
             @Tag(21) long maxTimeMillis,
             @Tag(660) long disputedTimeMillis,
-            @Tag(880) long directoryBirthTimeNanos)
+            @Tag(940) @Nullable MemberDirectory directory)
             implements BackupMessage {}
+
+    /** Identifies the data directory in which a member runs. */
+    record MemberDirectory(@Tag(1) String nodeId, @Tag(2) long birthTimeNanos) {}
 
     /**
      * The committed state of each shard of which a group has a store, including those that it imports.

@@ -83,6 +83,12 @@ public abstract class DiskHost extends Host {
         directoryBirthTimeNanos++;
     }
 
+    /** Stops the process, and undoes the last {@link #recreateDataDirectory}. */
+    public final void returnToFormerDataDirectory() {
+        killProcess();
+        directoryBirthTimeNanos--;
+    }
+
     public final void setReportsDirectoryBirthTime(boolean reportsDirectoryBirthTime) {
         this.reportsDirectoryBirthTime = reportsDirectoryBirthTime;
     }

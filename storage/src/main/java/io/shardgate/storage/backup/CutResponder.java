@@ -4,6 +4,7 @@ import io.shardgate.core.clock.GroupTime;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.GroupCut;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.ShardCut;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.runtime.Peer;
@@ -82,6 +83,7 @@ final class CutResponder {
                 disputedTimeMillis = Math.max(time.latestMillis(), time.deadlineBaseMillis()) + ageMillis;
             }
         }
+        long birthTimeNanos = context.disk().getDirectoryBirthTimeNanos();
         return new CutReply(
                 request.requestId(),
                 data.member().getGroupId(),
@@ -91,7 +93,7 @@ final class CutResponder {
                 minTimeMillis,
                 maxTimeMillis,
                 disputedTimeMillis,
-                context.disk().getDirectoryBirthTimeNanos());
+                birthTimeNanos == 0 ? null : new MemberDirectory(data.member().getNodeId(), birthTimeNanos));
     }
 
     private void releaseCommits() {
