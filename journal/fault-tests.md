@@ -162,6 +162,15 @@ Both failed in one run of the whole suite on a loaded machine, and the server lo
 | `ShardRepairTest` waited in vain for the primary's quarantine | It read the two followers with two `status` calls, and their roles swapped in between. It then paused the node that it had killed, and the rebuild copied from the intact follower | All roles come from one status. `PipelineFaultTest` had the same race |
 | `OperatorRecoveryTest` found its group serving before `group recover` | The first follower had been dead for 2.0 s and was excluded, so the verified survivor was appointed, without any loss | The survivor is restarted too, so that only a forced recovery can appoint it. Every assertion is unchanged |
 
+## Two scripts under other schedules
+
+Both ran at commit 63aca984 with other seeds. Neither showed a wrong answer, and neither was changed.
+
+| Test | Failed | Cause |
+|---|---|---|
+| `snapshotKeepsTheDisputedStore` | 16 of 300 | The script's setup. In 6, the store had already flushed the deposit. In 10, it put back a state file whose log had been discarded, which no crash does, and the node reported that damage. |
+| `ArchiveRestoreTest` | 11 of 7,998 cases | A group lost a disk before the restore began, between power losses of the coordinators, and waited for `group resume` or `group recover`. That fits the [limit](../docs/promises.md#availability) for a new metadata epoch; it was not traced further. |
+
 ## The safety tests on 9a8acca
 
 Nine acceptance classes ran against the launcher of 9a8acca, without the option `--allow-plain-increments`: `VerifierTest`, `PipelineTest`,

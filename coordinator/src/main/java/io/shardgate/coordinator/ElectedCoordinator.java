@@ -130,7 +130,7 @@ final class ElectedCoordinator {
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         poolReplicator = new PoolReplicator(context, state);
         PoolCommands poolCommands = new PoolCommands(context, state, poolReplicator, scheduler);
-        backups = new BackupManager(context, state, supervisors, stored.backup());
+        backups = new BackupManager(context, state, supervisors, stored.backup(), stored.lastPointNumber());
         restore = new ArchiveRestore(context, state, backups, clusterReplacer);
         statusBuilder = new StatusBuilder(
                 context,

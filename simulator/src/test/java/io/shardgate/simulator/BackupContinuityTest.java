@@ -11,7 +11,9 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupReport;
+import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
@@ -20,6 +22,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
@@ -258,6 +261,57 @@ class BackupContinuityTest {
         }
 
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pointsThatAnOutdatedArchiveLacksStayMissing(boolean restartsCluster) throws IOException {
+        Map<String, byte[]> outdatedObjects = Map.copyOf(objects);
+        scenario.submitDeposit();
+        scenario.runForMillis(5_000);
+        objects.clear();
+        objects.putAll(outdatedObjects);
+        if (restartsCluster) {
+            restartAll(cluster.getMetadata().copyContents());
+        }
+
+        backup.waitForRestorePoint();
+
+        assertThat(ArchiveVerifier.verifyArchive(backup.archive, _ -> {}).problems())
+                .as("the verifier's problems")
+                .anyMatch(problem -> problem.contains("the points between"));
+    }
+
+    @Test
+    void backupContinuesAfterTheReplacementOfTheOnlyMemberThatAPointLists() throws IOException {
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        scenario.runForMillis(1_000);
+        objects.clear();
+        StorageHost primary = scenario.getPrimary(0);
+        Fault loss = scenario.network.dropMessages(
+                Scenario.hasType(CutReply.class).and(Scenario.hasSender(primary).negate()));
+        startBackup(3_600_000);
+        scenario.runUntil(() -> objects.keySet().stream().anyMatch(name -> name.contains("/points/")));
+        assertThat(backup.archive
+                        .readPoint(backup.archive.listPoints().getLast())
+                        .directories())
+                .extracting(MemberDirectory::nodeId)
+                .containsExactly(primary.getNodeId());
+        cluster.getArchive().setFailureProbability(1);
+        StorageHost spare = cluster.addStorageHost(0);
+        spare.startProcess();
+        primary.setExitListener(() -> {});
+        cluster.runCommand(
+                new AdminCommand.ReplaceNode(primary.getNodeId(), spare.getNodeId(), false), AdminResult.Done.class);
+        primary.killProcess();
+        cluster.getArchive().setFailureProbability(0);
+        cluster.getCoordinators().forEach(Host::killProcess);
+        loss.endFault();
+        cluster.getCoordinators().forEach(Host::startProcess);
+
+        backup.waitForRestorePoint();
+
+        assertThat(backup.fetchStatus().problem()).isEmpty();
     }
 
     private void startBackup(long retentionMillis) {

@@ -56,9 +56,9 @@ public final class BackupManager {
         @Nullable
         BackupRun run;
 
-        Activity(BackupContext context, long ageMillis, Runnable restarter) {
+        Activity(BackupContext context, PointCatalog catalog) {
             this.context = context;
-            this.catalog = new PointCatalog(context, ageMillis, restarter);
+            this.catalog = catalog;
             catalog.loadPoints(() -> {
                 run = new BackupRun(context, catalog);
                 run.startRound();
@@ -73,6 +73,9 @@ public final class BackupManager {
     private BackupSettings settings = BackupSettings.NONE;
     private @Nullable Activity activity;
 
+    /** See {@link BackupRecord}. */
+    private long lastPointNumber;
+
     /** A member has reported its settings since the election, as it does before each CutReply. */
     private boolean areSettingsConfirmed;
 
@@ -80,11 +83,16 @@ public final class BackupManager {
     private String originalUrl = "";
 
     public BackupManager(
-            CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, BackupSettings stored) {
+            CoordinatorContext context,
+            ClusterState state,
+            GroupSupervisors supervisors,
+            BackupSettings stored,
+            long storedPointNumber) {
         this.supervisors = supervisors;
         this.context = context;
         this.state = state;
         if (stored.clusterId() == state.getClusterId()) {
+            lastPointNumber = storedPointNumber;
             applySettings(stored);
         } else if (stored.version() > 0) {
             settings = stored.createStopped(state.getClusterId(), 0);
@@ -275,8 +283,28 @@ public final class BackupManager {
     }
 
     private void saveSettings(BackupSettings newSettings) {
-        context.writer.putEntry(new BackupRecord(newSettings));
+        if (newSettings.backupId() != settings.backupId()) {
+            lastPointNumber = 0;
+        }
+        context.writer.putEntry(new BackupRecord(newSettings, lastPointNumber));
         applySettings(newSettings);
+    }
+
+    private void savePointNumber(long pointNumber) {
+        lastPointNumber = pointNumber;
+        context.writer.putEntry(new BackupRecord(settings, pointNumber));
+    }
+
+    private Activity createActivity(long ageMillis) {
+        BackupContext backupContext = new BackupContext(context, state, settings);
+        return new Activity(
+                backupContext,
+                new PointCatalog(
+                        backupContext,
+                        ageMillis,
+                        lastPointNumber,
+                        this::savePointNumber,
+                        () -> applySettings(settings)));
     }
 
     private void applySettings(BackupSettings newSettings) {
@@ -286,9 +314,7 @@ public final class BackupManager {
         }
         settings = newSettings;
         originalUrl = "";
-        activity = settings.isRunning()
-                ? new Activity(new BackupContext(context, state, settings), ageMillis, () -> applySettings(settings))
-                : null;
+        activity = settings.isRunning() ? createActivity(ageMillis) : null;
         sendNotices();
     }
 

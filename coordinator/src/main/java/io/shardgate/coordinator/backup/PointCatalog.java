@@ -29,6 +29,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ final class PointCatalog {
             long recordedNumber) {}
 
     private final BackupContext context;
+    private final LongConsumer pointListener;
     private final Runnable changeListener;
 
     /** The known points with the last number, and the later ones whose writes may have taken effect. */
@@ -63,7 +65,7 @@ final class PointCatalog {
     private @Nullable RestorePoint lastPoint;
     private @Nullable PointName lastName;
 
-    /** That of the newest point at the load, even if it was deleted. Using it again would hide the deletion. */
+    /** That of the newest point at the load, even if the archive has lost it. Using it again would hide that loss. */
     private long recordedNumber;
 
     private long earliestMillis;
@@ -78,8 +80,18 @@ final class PointCatalog {
     /** What another cluster with this ID had recorded by the last poll, or an empty string. */
     private String conflictProblem = "";
 
-    /** {@code changeListener} runs instead of a write if the archive is no longer the one that was loaded. */
-    PointCatalog(BackupContext context, long ageMillis, Runnable changeListener) {
+    /**
+     * @param pointListener receives the number of each written point
+     * @param changeListener runs instead of a write if the archive is no longer the one that was loaded
+     */
+    PointCatalog(
+            BackupContext context,
+            long ageMillis,
+            long lastPointNumber,
+            LongConsumer pointListener,
+            Runnable changeListener) {
+        this.recordedNumber = lastPointNumber;
+        this.pointListener = pointListener;
         this.context = context;
         this.changeListener = changeListener;
         this.progressMillis = context.getMillis() - ageMillis;
@@ -92,7 +104,7 @@ final class PointCatalog {
                 listing -> {
                     lastPoint = listing.lastPoint();
                     knownDifferences = listing.differences();
-                    recordedNumber = listing.recordedNumber();
+                    recordedNumber = Math.max(recordedNumber, listing.recordedNumber());
                     listing.names().forEach(this::recordName);
                     if (findContinuedPoint().isPresent() && latestMillis > 0) {
                         progressMillis = context.getMillis()
@@ -168,10 +180,15 @@ final class PointCatalog {
         return knownDifferences;
     }
 
+    /** A point tells nothing if all of its members have been replaced. It may list only one. */
     private boolean isOfOtherDirectories(RestorePoint point) {
         return !hasUnidentifiedDirectory
-                && !point.directories().isEmpty()
+                && point.directories().stream().anyMatch(this::isOfMember)
                 && Collections.disjoint(directories, point.directories());
+    }
+
+    private boolean isOfMember(MemberDirectory directory) {
+        return context.state.findGroupOf(directory.nodeId()) != null;
     }
 
     /** Keeps the directories of absent members, but no former one, because a copy may be put there. */
@@ -180,7 +197,7 @@ final class PointCatalog {
         Stream.concat(
                         findContinuedPoint().stream().flatMap(point -> point.directories().stream()),
                         directories.stream())
-                .filter(directory -> context.state.findGroupOf(directory.nodeId()) != null)
+                .filter(this::isOfMember)
                 .forEach(directory -> directoriesByNodeId.put(directory.nodeId(), directory));
         return List.copyOf(directoriesByNodeId.values());
     }
@@ -243,6 +260,7 @@ final class PointCatalog {
                     knownDifferences = point.differences();
                     conflictProblem = isStarting ? "" : conflictProblem;
                     recordName(name);
+                    pointListener.accept(name.number());
                     if (name.isConsistent()) {
                         hasOwnRestorePoint = true;
                         progressMillis = context.getMillis();

@@ -111,7 +111,7 @@ public final class MetadataImport {
                         stored.primaryPins(),
                         stored.appointments(),
                         stored.lostRanges(),
-                        stored.backup().version() == 0 ? List.of() : List.of(new BackupRecord(stored.backup())))
+                        stored.backup().version() == 0 ? List.of() : List.of(new BackupRecord(stored.backup(), 0)))
                 .flatMap(List::stream);
     }
 }

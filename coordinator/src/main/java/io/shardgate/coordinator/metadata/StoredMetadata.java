@@ -33,6 +33,7 @@ public record StoredMetadata(
         List<PrimaryPinRecord> primaryPins,
         PoolsRecord pools,
         BackupSettings backup,
+        long lastPointNumber,
         @Nullable RestoreRecord restore,
         List<RestoreRecord.RestoredGroupRecord> restoredGroups) {
     private static final byte FORMAT_VERSION = 2;
@@ -70,7 +71,7 @@ public record StoredMetadata(
     public static StoredMetadata decodeEntries(Map<String, byte[]> contents) {
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
         PoolsRecord pools = PoolsRecord.EMPTY;
-        BackupSettings backup = BackupSettings.NONE;
+        BackupRecord backup = new BackupRecord(BackupSettings.NONE, 0);
         RestoreRecord restore = null;
         List<RestoreRecord.RestoredGroupRecord> restoredGroups = new ArrayList<>();
         List<GroupRecord> groups = new ArrayList<>();
@@ -87,7 +88,7 @@ public record StoredMetadata(
             switch (decodeEntry(pair.getKey(), pair.getValue())) {
                 case FormatRecord _ -> {}
                 case CoordinatorNamesRecord entry -> coordinatorNames = entry.names();
-                case BackupRecord entry -> backup = entry.settings();
+                case BackupRecord entry -> backup = entry;
                 case RestoreRecord entry -> restore = entry;
                 case RestoreRecord.RestoredGroupRecord entry -> restoredGroups.add(entry);
                 case PoolsRecord entry -> pools = entry;
@@ -116,7 +117,8 @@ public record StoredMetadata(
                 lostRanges,
                 primaryPins,
                 pools,
-                backup,
+                backup.settings(),
+                backup.lastPointNumber(),
                 restore,
                 restoredGroups);
     }
