@@ -9,6 +9,8 @@ and recorded the reply under the root, as the protocol's reference said. The chi
 
 **Fix.** The simulated client does so too, and the reference says so. A first fix ignored the entry of a `CROSSSLOT` reply, which left that entry unchecked.
 
+Seed 8901945 later showed it for a lookup that announces other shards as participants: the simulated client took the last of them for its own. Like the libraries, it now considers only the shards of its slot.
+
 **Cost.** None.
 
 **Test.** `SimulationTest`.

@@ -305,7 +305,11 @@ public final class Session {
                 request.command,
                 callback,
                 (newSequence, announcedShardIds) -> token = Commands.applyCallSequence(
-                        entries, announcedShardIds.stream().reduce(knownShardId, Math::max), newSequence));
+                        entries,
+                        announcedShardIds.stream()
+                                .filter(request.player::isInShard)
+                                .reduce(knownShardId, Math::max),
+                        newSequence));
     }
 
     /** A logged split may be uncommitted. The token then has the entry of the parent, which must also cover the sibling's {@code earlierWrites}. */
