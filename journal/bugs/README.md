@@ -351,6 +351,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`backup start` failed on a server that creates buckets at the first write](backup-start-needed-a-bucket.md)
 - [A short unmount made every later restore point unrestorable](checkpoint-written-to-unmounted-directory.md)
 - [A running backup concealed that its archive had returned to an earlier state](backup-concealed-outdated-archive.md)
+- [The text report of a player's restore omitted players of a trade](text-report-omitted-players.md)
 - [A copy of a cluster wrote into the original's archive](cluster-copy-writes-into-archive.md)
 - [A clock that was always wrong misdated the points of 0.3.0](constant-clock-error-in-an-old-archive.md)
 - [A primary without a link to the coordinators stopped the backup](cut-off-primary-stops-backup.md)

@@ -31,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class TagRestoreReport implements AutoCloseable {
     private static final int MAX_LISTED_WRITE_COUNT = 100;
     private static final int MAX_LINE_LENGTH = 400;
+    private static final String CHANGES_FIELD = ",\"changes\":[";
 
     /** One JSON value. It can exceed the heap, so it never becomes a string. */
     private interface Line {
@@ -152,16 +153,21 @@ final class TagRestoreReport implements AutoCloseable {
 
     void printText(Writer output, List<KeyChange> changes, boolean isApplied) throws IOException {
         printSection(
-                output, (isApplied ? "Changed " : "Would change ") + changes.size() + " keys", formatChanges(changes));
+                output,
+                (isApplied ? "Changed " : "Would change ") + changes.size() + " keys",
+                formatChanges(changes),
+                "");
         printSection(
                 output,
                 "The archive has " + laterWriteCount + " later writes of this tag.",
-                laterWrites.streamLines(lossFilter));
+                laterWrites.streamLines(lossFilter),
+                CHANGES_FIELD);
         printSection(
                 output,
                 "Of those, " + laterTrades.lineCount
                         + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item.",
-                laterTrades.streamLines(lossFilter));
+                laterTrades.streamLines(lossFilter),
+                CHANGES_FIELD);
         for (String cause : missingHistory) {
             output.write("These lists are incomplete: " + cause + "\n");
         }
@@ -186,14 +192,18 @@ final class TagRestoreReport implements AutoCloseable {
         output.write(" ]");
     }
 
-    private static void printSection(Writer output, String heading, Stream<Line> lines) throws IOException {
+    /** Shortens a long line, but not before {@code marker}. */
+    private static void printSection(Writer output, String heading, Stream<Line> lines, String marker)
+            throws IOException {
         output.write(heading + "\n");
         for (var iterator = lines.iterator(); iterator.hasNext(); ) {
             StringBuilder prefix = new StringBuilder();
             iterator.next().writeText(new Writer() {
                 @Override
                 public void write(char[] characters, int offset, int length) {
-                    prefix.append(characters, offset, Math.min(length, MAX_LINE_LENGTH + 1 - prefix.length()));
+                    if (prefix.length() <= computeMaxLength(prefix, marker)) {
+                        prefix.append(characters, offset, length);
+                    }
                 }
 
                 @Override
@@ -202,9 +212,13 @@ final class TagRestoreReport implements AutoCloseable {
                 @Override
                 public void close() {}
             });
-            output.write(
-                    "  " + (prefix.length() > MAX_LINE_LENGTH ? prefix.substring(0, MAX_LINE_LENGTH) + "..." : prefix)
-                            + "\n");
+            int maxLength = computeMaxLength(prefix, marker);
+            output.write("  " + (prefix.length() > maxLength ? prefix.substring(0, maxLength) + "..." : prefix) + "\n");
         }
+    }
+
+    private static int computeMaxLength(StringBuilder prefix, String marker) {
+        int markerIndex = prefix.indexOf(marker);
+        return markerIndex < 0 ? Integer.MAX_VALUE : Math.max(MAX_LINE_LENGTH, markerIndex);
     }
 }

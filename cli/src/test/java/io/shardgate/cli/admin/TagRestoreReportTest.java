@@ -10,12 +10,32 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class TagRestoreReportTest {
+    @Test
+    void textShortensATradesChangesButNotItsOtherKeys() throws IOException {
+        List<String> otherKeys = IntStream.range(0, 15)
+                .mapToObj(index -> "{" + new UUID(0, index) + "}:inventory")
+                .toList();
+        List<KeyChange> changes =
+                List.of(new KeyChange.Deletion("x".repeat(1_000).getBytes(UTF_8)));
+        List<byte[]> names = otherKeys.stream().map(key -> key.getBytes(UTF_8)).toList();
+        StringWriter text = new StringWriter();
+        try (TagRestoreReport report = new TagRestoreReport()) {
+            report.addLaterWrite(new DecodedWrite(0, 1, new WriteTime(1, 1), List.of(), changes, names, null));
+            report.printText(text, changes, false);
+        }
+
+        assertThat(text.toString()).contains(otherKeys).doesNotContain("x".repeat(400));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 5_000})
     void reportNamesEveryTradeAndTheFirstWrites(int tradeCount) throws IOException {
