@@ -24,6 +24,16 @@ public record RandomFieldOptions(long count, boolean hasValues) {
         return new RandomFieldOptions(count, hasValues);
     }
 
+    /** Returns true for each command that is an {@code HRANDFIELD} or has one as a step, and for few others. */
+    public static boolean mayDrawSample(byte[][] arguments) {
+        for (byte[] argument : arguments) {
+            if (Arguments.isKeyword(argument, "HRANDFIELD")) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether {@code command}, or one of its steps, replies pairs that RESP3 nests and RESP2 does not. */
     public static boolean hasNestedPairs(DataCommand command) {
         for (int i = 0; i < command.steps().size(); i++) {

@@ -2,6 +2,7 @@ package io.shardgate.router.dispatch;
 
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.command.RandomFieldOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -83,7 +84,11 @@ final class DuplicateCalls {
         return !request.isOrdered
                 && request.shardRequest.origin() != null
                 && !request.isLarge()
-                && (request.isWrite ? !request.hasOwnRequestId : request.expectedReplyBytes <= MAX_SHARED_REPLY_BYTES);
+                && (request.isWrite
+                        ? !request.hasOwnRequestId
+                        : request.expectedReplyBytes <= MAX_SHARED_REPLY_BYTES
+                                && !RandomFieldOptions.mayDrawSample(
+                                        request.shardRequest.command().arguments()));
     }
 
     private static boolean mayWaitFor(RoutedRequest duplicate, RoutedRequest original) {

@@ -97,6 +97,13 @@ class DuplicateCallsTest {
     }
 
     @Test
+    void equalDrawsAreBothSent() {
+        sendCalls("5 0  HRANDFIELD b", "5 0  HRANDFIELD b");
+
+        assertThat(fixture.takeRequests()).hasSize(2);
+    }
+
+    @Test
     void oneDuplicateIsSentOnceItsOriginalIsRefused() {
         sendCallsBehindRefusedOriginal("5 0 r INCR b");
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results of reads that may have outlasted their router's timeout. A retry gets such a result while no row that it has read has
- * changed, or if it has the same read ID, so a read succeeds however long it takes.
+ * changed, or if it has the same read ID, so a read succeeds however long it takes. A random sample needs the same read ID.
  */
 final class SlowReadResults {
     private static final long RETENTION_NANOS = MINUTES.toNanos(1);
@@ -73,6 +73,7 @@ final class SlowReadResults {
         long nowNanos = environment.getNanoTime();
         if (nowNanos - call.readNanos < timeoutNanos / TIMEOUT_DIVISOR
                 || !result.isShareable()
+                || !call.mayShareSample(call.request.readId())
                 || (result.deadlines() != null && result.deadlines().dependsOnTime())) {
             return;
         }
@@ -99,7 +100,9 @@ final class SlowReadResults {
     RetainedResult findResult(StorageRequest call, ShardReplica replica) {
         for (Entry entry : entries) {
             Outcome outcome = entry.isUsableIn(replica, call.request.readId()) ? entry.outcome.get() : null;
-            if (outcome != null && Arrays.deepEquals(outcome.arguments, call.request.arguments())) {
+            if (outcome != null
+                    && call.mayShareSample(entry.readId)
+                    && Arrays.deepEquals(outcome.arguments, call.request.arguments())) {
                 return new RetainedResult(
                         outcome.result,
                         entry.conflicts.isResultValidIn(replica) ? replica.getCommittedSequence() : entry.sequence);

@@ -8,6 +8,7 @@ import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.protocol.FoldedSequences;
+import io.shardgate.protocol.command.RandomFieldOptions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,11 @@ public final class StorageRequest {
 
     boolean isExpired(long nowNanos) {
         return request.timeoutMillis() > 0 && measureIdleNanos(nowNanos) > deadlineNanos - readNanos;
+    }
+
+    /** Returns whether this read may get the result of one with equal arguments and {@code readId}. A random sample belongs to one read. */
+    boolean mayShareSample(long readId) {
+        return (readId != 0 && readId == request.readId()) || !RandomFieldOptions.mayDrawSample(request.arguments());
     }
 
     int getShardId() {
