@@ -74,6 +74,22 @@ class AuthenticationTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"EC", "Ed25519"})
+    void eitherRootOfACrossSignedIntermediateCertificateSuffices(String keyAlgorithm) throws Exception {
+        for (TlsSettings tls : TestCertificates.createCrossSignedSettings(directory, "127.0.0.1", keyAlgorithm)) {
+            try (TestNode server = new TestNode(createSecurity("admin", "cluster", tls));
+                    TestNode client = new TestNode(createSecurity(null, "cluster", tls));
+                    AdminClient admin =
+                            new AdminClient(createSecurity("admin", null, new TlsSettings(null, null, tls.caFile())))) {
+                String address = server.startEchoServer();
+                assertThat(admin.sendRequest(address, ADMIN_REQUEST, TIMEOUT)).isEqualTo(ADMIN_REQUEST);
+                client.sendMessage(address, createRequest(1, 1));
+                assertThat(takeElement(client.messages)).isInstanceOf(DataRequest.class);
+            }
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"EC", "RSA", "Ed25519", "EC -groupname secp521r1"})
     void acceptsBothRolesWithSecretsOverTls(String keyAlgorithm) throws Exception {
         TlsSettings tls = TestCertificates.createSettings(directory, "127.0.0.1", keyAlgorithm);

@@ -11,9 +11,10 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 
-/** Creates self-signed PEM certificates with the JDK's keytool. */
+/** Creates PEM certificates with the JDK's keytool. */
 public final class TestCertificates {
     private static final String PASSWORD = "test-password";
+    private static final String STORE_NAME = "store.p12";
 
     private TestCertificates() {}
 
@@ -25,25 +26,68 @@ public final class TestCertificates {
     /** Further options of keytool may follow the name in {@code keyAlgorithm}. */
     public static TlsSettings createSettings(Path parentDirectory, String host, String keyAlgorithm) throws Exception {
         Path directory = Files.createTempDirectory(parentDirectory, "tls");
-        Path storeFile = directory.resolve("store.p12");
+        runKeytool(
+                directory, "-genkeypair -alias node -dname CN=node -ext san=ip:" + host + " -keyalg " + keyAlgorithm);
+        KeyStore store = loadStore(directory);
+        Path certificateFile = writeCertificate(directory, store, "node");
+        return new TlsSettings(certificateFile, writeKey(directory, store), certificateFile);
+    }
+
+    /** Returns settings for each of two roots. They share a chain in which both roots have signed the intermediate key. */
+    public static List<TlsSettings> createCrossSignedSettings(Path parentDirectory, String host, String keyAlgorithm)
+            throws Exception {
+        Path directory = Files.createTempDirectory(parentDirectory, "tls");
+        for (String options : List.of(
+                "-genkeypair -keyalg EC -ext bc:c -alias old -dname CN=old",
+                "-genkeypair -keyalg EC -ext bc:c -alias new -dname CN=new",
+                "-genkeypair -keyalg EC -ext bc:c -alias issuer -dname CN=issuer -signer old",
+                "-genkeypair -alias node -dname CN=node -signer issuer -ext san=ip:" + host + " -keyalg "
+                        + keyAlgorithm,
+                "-certreq -alias issuer -file issuer.csr",
+                "-gencert -alias new -ext bc:c -infile issuer.csr -rfc -outfile cross.crt")) {
+            runKeytool(directory, options);
+        }
+        KeyStore store = loadStore(directory);
+        Path chainFile = Files.writeString(
+                directory.resolve("chain.crt"),
+                Files.readString(writeCertificate(directory, store, "node"))
+                        + Files.readString(writeCertificate(directory, store, "issuer"))
+                        + Files.readString(directory.resolve("cross.crt")));
+        Path keyFile = writeKey(directory, store);
+        return List.of(
+                new TlsSettings(chainFile, keyFile, writeCertificate(directory, store, "old")),
+                new TlsSettings(chainFile, keyFile, writeCertificate(directory, store, "new")));
+    }
+
+    private static void runKeytool(Path directory, String options) throws Exception {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-        command.addAll(List.of("-genkeypair", "-alias", "node", "-dname", "CN=node", "-keyalg"));
-        command.addAll(List.of(keyAlgorithm.split(" ", -1)));
-        command.addAll(List.of("-ext", "san=ip:" + host, "-storepass", PASSWORD, "-keystore", storeFile.toString()));
-        Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
+        command.addAll(List.of(options.split(" ", -1)));
+        command.addAll(List.of("-storepass", PASSWORD, "-keystore", STORE_NAME));
+        Process keytool = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
         String output = keytool.inputReader().readAllAsString();
         assertThat(keytool.waitFor()).as(output).isZero();
-        KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
-        Path certificateFile = writePem(
-                directory.resolve("node.crt"),
+    }
+
+    private static KeyStore loadStore(Path directory) throws Exception {
+        return KeyStore.getInstance(directory.resolve(STORE_NAME).toFile(), PASSWORD.toCharArray());
+    }
+
+    private static Path writeCertificate(Path directory, KeyStore store, String alias) throws Exception {
+        return writePem(
+                directory.resolve(alias + ".crt"),
                 "CERTIFICATE",
-                store.getCertificate("node").getEncoded());
-        Path keyFile = writePem(
+                store.getCertificate(alias).getEncoded());
+    }
+
+    private static Path writeKey(Path directory, KeyStore store) throws Exception {
+        return writePem(
                 directory.resolve("node.key"),
                 "PRIVATE KEY",
                 store.getKey("node", PASSWORD.toCharArray()).getEncoded());
-        return new TlsSettings(certificateFile, keyFile, certificateFile);
     }
 
     private static Path writePem(Path file, String label, byte[] content) throws IOException {

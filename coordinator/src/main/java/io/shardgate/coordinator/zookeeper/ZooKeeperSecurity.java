@@ -43,6 +43,9 @@ final class ZooKeeperSecurity {
     /** The tag of {@code iPAddress} in RFC 5280. */
     private static final int IP_ADDRESS_NAME_TYPE = 7;
 
+    /** PKCS12 refuses a chain with alternative issuers, such as cross-signed ones. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
     private ZooKeeperSecurity() {}
 
     /** Returns a key for {@code purpose} that does not reveal the cluster secret. */
@@ -88,7 +91,8 @@ final class ZooKeeperSecurity {
         checkAdvertisedHost(settings, tls);
         Path keyStore = getKeyStorePath(settings);
         Files.deleteIfExists(keyStore);
-        // A killed process of an earlier release leaves its key in this file.
+        // A killed process of an earlier release leaves its key in one of these files.
+        Files.deleteIfExists(keyStore.resolveSibling("zookeeper-keystore.p12"));
         Files.deleteIfExists(keyStore.resolveSibling("zookeeper-keystore.pem"));
         Files.createFile(keyStore, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         writeKeyStore(keyStore, tls);
@@ -96,7 +100,7 @@ final class ZooKeeperSecurity {
         Files.writeString(trustStore, tls.trustedCertificates());
         for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
             System.setProperty(prefix + "keyStore.location", keyStore.toString());
-            System.setProperty(prefix + "keyStore.type", "PKCS12");
+            System.setProperty(prefix + "keyStore.type", KEY_STORE_TYPE);
             System.setProperty(prefix + "keyStore.password", USER_NAME);
             System.setProperty(prefix + "trustStore.location", trustStore.toString());
             System.setProperty(prefix + "trustStore.type", "PEM");
@@ -107,7 +111,7 @@ final class ZooKeeperSecurity {
 
     /** Returns the file that joins the key and the certificates, as ZooKeeper requires. It exists while the store runs. */
     static Path getKeyStorePath(ZooKeeperSettings settings) {
-        return settings.dataDirectory().resolve("zookeeper-keystore.p12");
+        return settings.dataDirectory().resolve("zookeeper-keystore.jks");
     }
 
     /** Unlike the JDK, ZooKeeper compares a host name with its final dot, after it has tried the host's IP address. */
@@ -138,7 +142,7 @@ final class ZooKeeperSecurity {
             Certificate[] chain =
                     PemReader.readCertificateChain(tls.certificateChain()).toArray(Certificate[]::new);
             byte[] encodedKey = Base64.getMimeDecoder().decode(tls.privateKey().split("-----[A-Z ]+ KEY-----", -1)[1]);
-            KeyStore store = KeyStore.getInstance("PKCS12");
+            KeyStore store = KeyStore.getInstance(KEY_STORE_TYPE);
             store.load(null, null);
             store.setKeyEntry(
                     USER_NAME,

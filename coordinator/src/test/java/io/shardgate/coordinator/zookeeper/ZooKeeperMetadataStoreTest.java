@@ -125,11 +125,11 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
     @Test
     void ensembleWorksWithEd25519Keys() throws Exception {
         TlsKeys tls = createTlsKeys("Ed25519");
-        // Only the first key of a file counts.
+        // Only the first key of a file counts. The chain is no single path, as with a cross-signed certificate.
         startEnsemble(
                 "the cluster secret",
                 new TlsKeys(
-                        tls.certificateChain(),
+                        tls.certificateChain().repeat(2),
                         tls.privateKey() + "-----BEGIN PRIVATE KEY-----\nAA==\n-----END PRIVATE KEY-----\n".repeat(2),
                         tls.trustedCertificates()));
         writeEntries(3, Map.of("a", "1"));

@@ -34,7 +34,10 @@ public final class CertificatePath {
         }
     }
 
-    /** Returns the chain in the order that TLS needs: from the first certificate that has issued no other, through its issuers. */
+    /**
+     * Returns the chain in the order that TLS needs: from the first certificate that has issued no other, through its issuers. Alternative
+     * issuers, such as cross-signed ones, follow that path, because a peer may trust only their root.
+     */
     static List<X509Certificate> sortChain(List<X509Certificate> certificates) {
         List<X509Certificate> unusedCertificates =
                 certificates.stream().distinct().collect(toCollection(ArrayList::new));
@@ -47,8 +50,9 @@ public final class CertificatePath {
         while (next.isPresent()) {
             chain.add(next.get());
             unusedCertificates.remove(next.get());
-            next = unusedCertificates.stream()
-                    .filter(candidate -> isNamedIssuer(candidate, chain.getLast()))
+            next = chain.reversed().stream()
+                    .flatMap(
+                            issued -> unusedCertificates.stream().filter(candidate -> isNamedIssuer(candidate, issued)))
                     .findFirst();
         }
         return chain;

@@ -10,14 +10,17 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The loaded TLS keys. A connecting side verifies the certificate chain and the host name. Thread-safe. */
 public final class TlsContext {
+    /** PKCS12 refuses a chain with alternative issuers, such as cross-signed ones. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
     private final TlsSettings settings;
     private final SslContext clientContext;
     private final SslContext jdkClientContext;
@@ -53,9 +59,26 @@ public final class TlsContext {
             });
             SslProvider provider = selectProvider(chain.getFirst().getPublicKey());
             clientContext = buildClientContext(provider);
-            serverContext = buildContext(
-                    SslContextBuilder.forServer(PemFiles.readKey(settings.keyFile(), chain.getFirst()), chain),
-                    provider);
+            PrivateKey key = PemFiles.readKey(settings.keyFile(), chain.getFirst());
+            serverContext = buildContext(createServerBuilder(key, chain, provider), provider);
+        }
+    }
+
+    private SslContextBuilder createServerBuilder(PrivateKey key, List<X509Certificate> chain, SslProvider provider) {
+        if (provider == SslProvider.OPENSSL) {
+            return SslContextBuilder.forServer(key, chain).keyStoreType(KEY_STORE_TYPE);
+        }
+        // Netty ignores keyStoreType for the JDK's provider.
+        try {
+            char[] password = {};
+            KeyStore store = KeyStore.getInstance(KEY_STORE_TYPE);
+            store.load(null, null);
+            store.setKeyEntry("key", key, password, chain.toArray(X509Certificate[]::new));
+            KeyManagerFactory factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            factory.init(store, password);
+            return SslContextBuilder.forServer(factory);
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalArgumentException("cannot use " + settings + ": " + e, e);
         }
     }
 
