@@ -65,7 +65,7 @@ public final class ClientConnection {
     public BiFunction<Router, ClientChannel, ClientConnection> prepareSuccessor() {
         return (newRouter, newChannel) -> {
             ClientConnection successor = new ClientConnection(newRouter, newChannel, state);
-            successor.transaction.inheritTransaction(transaction);
+            successor.decoder.inheritState(decoder);
             successor.pipeline.inheritWrites(pipeline);
             return successor;
         };

@@ -70,6 +70,12 @@ final class CommandDecoder {
         diagnosis = new DiagnosisCommands(router, channel, state, pipeline);
     }
 
+    /** Takes over what earlier commands of the idle {@code predecessor} have left for later ones. */
+    void inheritState(CommandDecoder predecessor) {
+        transaction.inheritTransaction(predecessor.transaction);
+        dataCommands.inheritMissingFloors(predecessor.dataCommands);
+    }
+
     TransactionCommands getTransaction() {
         return transaction;
     }

@@ -66,6 +66,12 @@ final class DataCommands {
         batcher = new CommandBatcher(router, pipeline, client, (result, slot) -> floors.recordResult(slot, result));
     }
 
+    /** Takes over the reads that must be fresh. The floors themselves are shared by all event loops. */
+    void inheritMissingFloors(DataCommands predecessor) {
+        lacksFloor = predecessor.lacksFloor;
+        slotsWithoutFloor.or(predecessor.slotsWithoutFloor);
+    }
+
     /** Throws {@code REQIDREQUIRED} if {@code command}, which has no request ID, is unsafe for a client to resend. */
     static void checkPlainIncrement(Router router, DataCommand command) {
         if (command.isWrite() && !router.getSettings().arePlainIncrementsAllowed() && command.hasIncrement()) {
