@@ -137,14 +137,10 @@ final class ReplyReservation {
                 : source.getDefaultReplyBytes();
     }
 
-    /** Takes {@code byteCount} from the credit that is reserved for the groups that answer. */
-    private boolean takeFromReserve(RequestCredit source, long byteCount) {
-        CreditAccount account = source.getAccount();
-        return !account.hasCredit(byteCount)
-                && source.getPriority() == Priority.REQUIRED
-                && account.getPool().isReserveOpen(groupId)
-                && account.ensureReserveCredit(byteCount)
-                && account.reserveBytes(byteCount, Priority.RESERVE);
+    /** The oldest command of a connection may also use the credit that is reserved for the groups that answer. */
+    private boolean reserveBytes(RequestCredit source, long byteCount, boolean isArriving) {
+        return (source.getPriority() != Priority.REQUIRED || source.getAccount().ensureGroupCredit(byteCount, groupId))
+                && source.reserveBytes(byteCount, isArriving);
     }
 
     private boolean growReservation(RequestCredit source, int replyBytes, boolean isArriving) {
@@ -152,9 +148,7 @@ final class ReplyReservation {
         long copyCount = request.isOrdered && replyBytes >= AdmissionLimits.BULK_BYTES ? 2 : 1;
         long coveredBytes = replyBytes + (isArriving ? 0L : MAX_ENVELOPE_BYTES);
         long missingBytes = Math.max(MIN_RESERVED_BYTES, copyCount * coveredBytes) - reservedBytes;
-        if (missingBytes > 0
-                && !takeFromReserve(source, missingBytes)
-                && !source.reserveBytes(missingBytes, isArriving)) {
+        if (missingBytes > 0 && !reserveBytes(source, missingBytes, isArriving)) {
             return false;
         }
         reservedBytes += Math.max(0, missingBytes);

@@ -1,5 +1,7 @@
 package io.shardgate.router.memory;
 
+import java.util.OptionalInt;
+
 /**
  * The memory of one connection. Invariant: after {@link #settleCredit}, the allowance and the credit from the pool cover what the
  * connection uses, with less than one unit to spare. Used only on the connection's thread.
@@ -43,6 +45,9 @@ public final class CreditAccount {
     /** The credit that the pool counts for {@link #stalledGroupId}. */
     private long stalledBytes;
 
+    /** The credit that was taken for calls, and has not been returned. Only the pool uses it, under its lock. */
+    long callBytes;
+
     private boolean isWaiting;
     private boolean isInactive;
     private boolean isClosed;
@@ -76,12 +81,13 @@ public final class CreditAccount {
 
     /** Returns whether the connection may use {@code byteCount} more. That holds until the next {@link #settleCredit}. */
     public boolean ensureCredit(long byteCount, Priority priority) {
-        return ensureCredit(byteCount, priority, false);
+        return ensureCredit(byteCount, priority, OptionalInt.empty());
     }
 
-    /** Like {@link Priority#REQUIRED} for a group to which the {@link Priority#RESERVE} is open, so either may end the wait. */
-    public boolean ensureReserveCredit(long byteCount) {
-        return ensureCredit(byteCount, Priority.RESERVE) || ensureCredit(byteCount, Priority.REQUIRED, true);
+    /** Like {@link Priority#REQUIRED} for a command of {@code groupId}. The {@link Priority#RESERVE} may also end the wait, while it is open to that group. */
+    public boolean ensureGroupCredit(long byteCount, int groupId) {
+        return (!hasCredit(byteCount) && pool.isReserveOpen(groupId) && ensureCredit(byteCount, Priority.RESERVE))
+                || ensureCredit(byteCount, Priority.REQUIRED, OptionalInt.of(groupId));
     }
 
     /** Like {@link #ensureCredit}, but the pool must grant {@code byteCount} even if the account has that much to spare. */
@@ -96,7 +102,7 @@ public final class CreditAccount {
         return isAcquired;
     }
 
-    private boolean ensureCredit(long byteCount, Priority priority, boolean mayUseReserve) {
+    private boolean ensureCredit(long byteCount, Priority priority, OptionalInt groupId) {
         if (isClosed || hasCredit(byteCount)) {
             return !isClosed;
         } else if (acquireBytes(computeRequiredBytes(byteCount) - grantedBytes, priority)) {
@@ -104,7 +110,7 @@ public final class CreditAccount {
         } else if (priority.isRequired() && !isWaiting) {
             settleCredit();
             isWaiting = true;
-            pool.addWaiter(this, computeRequiredBytes(byteCount) - grantedBytes, priority, mayUseReserve);
+            pool.addWaiter(this, computeRequiredBytes(byteCount) - grantedBytes, priority, groupId);
         }
         return false;
     }

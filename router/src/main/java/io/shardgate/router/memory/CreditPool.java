@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  *
  * <p>Connections wait while they hold incomplete requests, so they could deadlock. The oldest waiter therefore gets the <em>overdraft</em>:
- * all {@link Priority#REQUIRED} credit that it asks for, which is that of one command, until it has returned as much.
+ * all {@link Priority#REQUIRED} credit that it asks for, which is that of one command, until it has returned as much. A waiter
+ * for the {@link Priority#RESERVE} may borrow it from a holder whose part fits in the reserve, because that holder may wait for a down group.
+ *
+ * <p>Calls may use the heap that is planned for the overdraft while it is small. A growing overdraft waits for those calls, and further ones are refused.
  *
  * <p>After a stall, the whole pool may be held by commands that each need {@link Priority#REQUIRED_INPUT} first. Several of their connections
  * at a time therefore get a small <em>input overdraft</em>, which covers that input and running its commands. These take up to 3/16 of the pool.
@@ -32,6 +36,11 @@ public final class CreditPool {
 
     private static final int MAX_INPUT_OVERDRAFT_BYTES = 1280 << 10;
 
+    /** The largest request, and two copies of the largest reply. */
+    private static final long PLANNED_OVERDRAFT_BYTES = 184 << 20;
+
+    private record SuspendedOverdraft(CreditAccount holder, long byteCount, Priority priority) {}
+
     private record Entry(CreditAccount account, long heldBytes, long requestedBytes, Priority priority, long index) {
         long getExcessBytes() {
             return Math.max(priority == Priority.REQUIRED_INPUT ? 1 : 0, requestedBytes - MAX_ORDINARY_BYTES);
@@ -46,13 +55,15 @@ public final class CreditPool {
         final TreeSet<Entry> largestFirst = new TreeSet<>(Comparator.comparingLong(Entry::getExcessBytes)
                 .thenComparingLong(entry -> -entry.heldBytes)
                 .thenComparingLong(Entry::index));
-        private long nextIndex;
 
-        void addAccount(CreditAccount account, long requestedBytes, Priority priority) {
-            removeAccount(account);
-            Entry entry = new Entry(account, account.getGrantedBytes(), requestedBytes, priority, nextIndex++);
-            oldestFirst.put(account, entry);
+        void addEntry(Entry entry) {
+            removeAccount(entry.account);
+            oldestFirst.put(entry.account, entry);
             largestFirst.add(entry);
+        }
+
+        Entry getOldest() {
+            return oldestFirst.firstEntry().getValue();
         }
 
         void removeAccount(CreditAccount account) {
@@ -69,10 +80,13 @@ public final class CreditPool {
 
     private final long maxBytes;
     private final long targetBytes;
+    private final long pooledHeapBytes;
     private final AccountQueue waiters = new AccountQueue();
 
-    /** The {@link #waiters} that may use {@link Priority#RESERVE}. */
-    private final AccountQueue reserveWaiters = new AccountQueue();
+    /** The {@link #waiters} whose group is known. They may use {@link Priority#RESERVE} whenever it is open to that group. No queue is empty. */
+    private final Map<Integer, AccountQueue> waitersByGroup = new HashMap<>();
+
+    private final Map<CreditAccount, Integer> groupIdsByWaiter = new HashMap<>();
 
     /** The {@link #waiters} for which an input overdraft suffices. */
     private final AccountQueue inputWaiters = new AccountQueue();
@@ -91,6 +105,7 @@ public final class CreditPool {
     private long grantedBytes;
 
     private long inputOverdraftBytes;
+    private long nextEntryIndex;
 
     /** Input that had to be read without credit. Only running its commands frees it, so it reduces all credit except theirs. */
     private long unreservedBytes;
@@ -101,15 +116,25 @@ public final class CreditPool {
     /** The overdraft becomes ordinary credit once the pool has that much free at this priority. */
     private Priority overdraftPriority = Priority.REQUIRED;
 
+    /** The overdraft of the holder that has lent it. Its bytes count as ordinary credit meanwhile. */
+    private @Nullable SuspendedOverdraft suspendedOverdraft;
+
+    /** The sum of {@link CreditAccount#callBytes}. */
+    private long callBytes;
+
     /** An account that was told to free its memory, and has not finished. Its credit may be all that the others need. */
     private @Nullable CreditAccount evictedAccount;
 
     public CreditPool(long maxBytes) {
-        this(maxBytes, maxBytes);
+        this(maxBytes, maxBytes, maxBytes);
     }
 
-    /** Reservations that can wait get their shares of {@code targetBytes}. The others need {@code maxBytes} for input of the largest size. */
-    public CreditPool(long maxBytes, long targetBytes) {
+    /**
+     * Reservations that can wait get their shares of {@code targetBytes}. The others need {@code maxBytes} for input of the largest size.
+     * The heap holds {@code pooledHeapBytes} beside the overdraft for the largest command.
+     */
+    public CreditPool(long maxBytes, long targetBytes, long pooledHeapBytes) {
+        this.pooledHeapBytes = pooledHeapBytes;
         this.targetBytes = targetBytes;
         this.maxBytes = maxBytes;
     }
@@ -142,6 +167,7 @@ public final class CreditPool {
 
     public synchronized void releaseGroupBytes(int groupId, long byteCount) {
         bytesByGroup.merge(new GroupKey(groupId, byteCount <= MAX_ORDINARY_BYTES), -byteCount, Long::sum);
+        serveWaiters();
     }
 
     /** Returns the new size of all replies that wait for {@code groupId}. */
@@ -151,6 +177,7 @@ public final class CreditPool {
 
     synchronized void addStalledBytes(int groupId, long deltaBytes) {
         stalledBytesByGroup.merge(groupId, deltaBytes, Long::sum);
+        serveWaiters();
     }
 
     long getRetainedShareBytes() {
@@ -158,11 +185,20 @@ public final class CreditPool {
     }
 
     /** Returns whether a request for {@code groupId} may use {@link Priority#RESERVE}: only other groups have used up their smallest share, with requests or stalled connections. */
-    public synchronized boolean isReserveOpen(int groupId) {
+    synchronized boolean isReserveOpen(int groupId) {
+        return isReserveOpen(groupId, listFullGroupIds());
+    }
+
+    private static boolean isReserveOpen(int groupId, List<Integer> fullGroupIds) {
+        return !fullGroupIds.isEmpty() && !fullGroupIds.contains(groupId);
+    }
+
+    /** Returns no group while the pool has credit for pipelined commands. */
+    private List<Integer> listFullGroupIds() {
         if (computeFreeBytes(Priority.PIPELINED) > 0) {
-            return false;
+            return List.of();
         }
-        List<Integer> fullGroupIds = Stream.concat(
+        return Stream.concat(
                         bytesByGroup.entrySet().stream()
                                 .filter(entry ->
                                         entry.getValue() >= computeShareBytes(entry.getKey(), MIN_GROUP_SIXTEENTHS))
@@ -171,7 +207,6 @@ public final class CreditPool {
                                 .filter(entry -> entry.getValue() >= getRetainedShareBytes())
                                 .map(Map.Entry::getKey))
                 .toList();
-        return !fullGroupIds.isEmpty() && !fullGroupIds.contains(groupId);
     }
 
     private long computeShareBytes(GroupKey key, int poolSixteenths) {
@@ -180,7 +215,9 @@ public final class CreditPool {
 
     synchronized boolean acquireBytes(CreditAccount account, long byteCount, Priority priority) {
         long freeBytes = computeFreeBytes(priority) - byteCount;
+        boolean isForCall = priority == Priority.CALL || priority == Priority.CALL_INPUT;
         boolean isAvailable = freeBytes >= 0
+                && !(isForCall && exceedsHeap(grantedBytes - overdraftBytes + byteCount, computeOverdraftDemand()))
                 && switch (priority) {
                     case READ_AHEAD, REQUIRED_INPUT, PIPELINED, REQUIRED ->
                         waiters.isEmpty() || waiters.largestFirst.getFirst().getExcessBytes() > 0;
@@ -189,6 +226,7 @@ public final class CreditPool {
                 };
         if (isAvailable) {
             grantedBytes += byteCount;
+            addCallBytes(account, isForCall ? byteCount : 0);
             return true;
         } else if ((priority.isRequired() || priority == Priority.PIPELINED)
                 && inputOverdrafts.containsKey(account)
@@ -196,7 +234,7 @@ public final class CreditPool {
                 && inputOverdraftBytes + byteCount <= targetBytes / 16 * 3) {
             extendInputOverdraft(account, byteCount);
             return true;
-        } else if (priority.isRequired() && (overdraftHolder == null || overdraftHolder.equals(account))) {
+        } else if (priority.isRequired() && mayExtendOverdraft(account, byteCount)) {
             extendOverdraft(account, byteCount, priority);
             return true;
         } else if (!priority.canWait()) {
@@ -206,16 +244,26 @@ public final class CreditPool {
     }
 
     /** Passes {@code byteCount} to {@link CreditAccount#deliverGrant} later, unless the account closes first. */
-    synchronized void addWaiter(CreditAccount account, long byteCount, Priority priority, boolean mayUseReserve) {
-        waiters.addAccount(account, byteCount, priority);
-        if (mayUseReserve) {
-            reserveWaiters.addAccount(account, byteCount, priority);
+    synchronized void addWaiter(CreditAccount account, long byteCount, Priority priority, OptionalInt groupId) {
+        Entry entry = createEntry(account, byteCount, priority);
+        waiters.addEntry(entry);
+        // Its ordered command may have reused that credit, and must not be waited for.
+        addCallBytes(account, -account.callBytes);
+        if (groupId.isPresent()) {
+            groupIdsByWaiter.put(account, groupId.getAsInt());
+            waitersByGroup
+                    .computeIfAbsent(groupId.getAsInt(), _ -> new AccountQueue())
+                    .addEntry(entry);
         } else if (priority == Priority.REQUIRED_INPUT
                 && byteCount <= MAX_INPUT_OVERDRAFT_BYTES
                 && !inputOverdrafts.containsKey(account)) {
-            inputWaiters.addAccount(account, byteCount, priority);
+            inputWaiters.addEntry(entry);
         }
         serveWaiters();
+    }
+
+    private Entry createEntry(CreditAccount account, long requestedBytes, Priority priority) {
+        return new Entry(account, account.getGrantedBytes(), requestedBytes, priority, nextEntryIndex++);
     }
 
     /** Counts bytes that are already in memory. */
@@ -229,20 +277,25 @@ public final class CreditPool {
 
     synchronized void releaseBytes(CreditAccount account, long byteCount) {
         grantedBytes -= byteCount;
+        addCallBytes(account, -Math.min(byteCount, account.callBytes));
         if (account.equals(overdraftHolder)) {
             overdraftBytes = Math.max(0, overdraftBytes - byteCount);
+        } else if (suspendedOverdraft != null && account.equals(suspendedOverdraft.holder)) {
+            long owedBytes = suspendedOverdraft.byteCount - byteCount;
+            suspendedOverdraft =
+                    owedBytes > 0 ? new SuspendedOverdraft(account, owedBytes, suspendedOverdraft.priority) : null;
         }
         reduceInputOverdraft(account, byteCount);
-        if (overdraftBytes == 0 || overdraftBytes <= computeFreeBytes(overdraftPriority)) {
-            overdraftBytes = 0;
-            overdraftHolder = null;
+        while (overdraftHolder != null
+                && (overdraftBytes == 0 || overdraftBytes <= computeFreeBytes(overdraftPriority))) {
+            endOverdraft();
         }
         serveWaiters();
     }
 
     synchronized void setInactive(CreditAccount account, boolean isInactive) {
         if (isInactive) {
-            inactiveHolders.addAccount(account, 0, Priority.REQUIRED);
+            inactiveHolders.addEntry(createEntry(account, 0, Priority.REQUIRED));
             serveWaiters();
         } else {
             inactiveHolders.removeAccount(account);
@@ -251,8 +304,7 @@ public final class CreditPool {
 
     synchronized void endEviction(CreditAccount account) {
         if (account.equals(overdraftHolder) && overdraftBytes <= MAX_FORGIVEN_BYTES) {
-            overdraftBytes = 0;
-            overdraftHolder = null;
+            endOverdraft();
         }
         if (account.equals(evictedAccount)) {
             evictedAccount = null;
@@ -271,11 +323,14 @@ public final class CreditPool {
 
     /** The waiter that holds most goes first. Any other order would divide the pool among requests of which none can complete. */
     private void serveWaiters() {
-        while (!reserveWaiters.isEmpty()
-                && reserveWaiters.largestFirst.getFirst().requestedBytes <= computeFreeBytes(Priority.RESERVE)) {
-            Entry waiter = reserveWaiters.largestFirst.getFirst();
-            grantedBytes += waiter.requestedBytes;
-            endWait(waiter);
+        List<AccountQueue> reserveQueues = listReserveQueues();
+        for (AccountQueue queue : reserveQueues) {
+            while (!queue.isEmpty()
+                    && queue.largestFirst.getFirst().requestedBytes <= computeFreeBytes(Priority.RESERVE)) {
+                Entry waiter = queue.largestFirst.getFirst();
+                grantedBytes += waiter.requestedBytes;
+                endWait(waiter);
+            }
         }
         while (!inputWaiters.isEmpty() && inputOverdraftBytes + MAX_INPUT_OVERDRAFT_BYTES <= targetBytes / 16 * 2) {
             Entry waiter = inputWaiters.largestFirst.getFirst();
@@ -283,20 +338,87 @@ public final class CreditPool {
             endWait(waiter);
         }
         while (!waiters.isEmpty()) {
-            Entry waiter = waiters.largestFirst.getFirst();
-            if (overdraftHolder == null) {
-                waiter = waiters.oldestFirst.firstEntry().getValue();
-            }
+            reserveQueues.forEach(this::lendOverdraft);
+            Entry waiter = overdraftHolder == null
+                    ? waiters.getOldest()
+                    : waiters.oldestFirst.getOrDefault(overdraftHolder, waiters.largestFirst.getFirst());
             if (waiter.requestedBytes <= computeFreeBytes(waiter.priority)) {
                 grantedBytes += waiter.requestedBytes;
-            } else if (overdraftHolder == null) {
+            } else if (mayExtendOverdraft(waiter.account, waiter.requestedBytes)) {
                 extendOverdraft(waiter.account, waiter.requestedBytes, waiter.priority);
             } else {
+                if (overdraftHolder == null) {
+                    // As the holder, it keeps further calls from taking the heap that it waits for.
+                    extendOverdraft(waiter.account, 0, waiter.priority);
+                }
                 evictInactiveHolder(waiter.account, 0);
                 return;
             }
             endWait(waiter);
         }
+    }
+
+    /** Returns the waiters of the groups to which the reserve is open, beginning with the group of the oldest. */
+    private List<AccountQueue> listReserveQueues() {
+        List<Integer> fullGroupIds = waitersByGroup.isEmpty() ? List.of() : listFullGroupIds();
+        if (fullGroupIds.isEmpty()) {
+            return List.of();
+        }
+        return waitersByGroup.entrySet().stream()
+                .filter(entry -> isReserveOpen(entry.getKey(), fullGroupIds))
+                .map(Map.Entry::getValue)
+                .sorted(Comparator.comparingLong(queue -> queue.getOldest().index))
+                .toList();
+    }
+
+    /** A holder that waits is served first, so that a series of borrowers cannot stop it. */
+    private void lendOverdraft(AccountQueue borrowers) {
+        if (!borrowers.isEmpty()
+                && suspendedOverdraft == null
+                && overdraftHolder != null
+                && !waiters.oldestFirst.containsKey(overdraftHolder)
+                && overdraftBytes <= computeFreeBytes(Priority.RESERVE)) {
+            suspendedOverdraft = new SuspendedOverdraft(overdraftHolder, overdraftBytes, overdraftPriority);
+            overdraftHolder = borrowers.getOldest().account;
+            overdraftBytes = 0;
+            overdraftPriority = Priority.REQUIRED;
+        }
+    }
+
+    private void endOverdraft() {
+        overdraftHolder = null;
+        overdraftBytes = 0;
+        if (suspendedOverdraft != null) {
+            overdraftHolder = suspendedOverdraft.holder;
+            overdraftBytes = suspendedOverdraft.byteCount;
+            overdraftPriority = suspendedOverdraft.priority;
+            suspendedOverdraft = null;
+        }
+    }
+
+    /** The overdraft waits only for calls, which end without it. Other memory may need the overdraft in order to be freed. */
+    private boolean mayExtendOverdraft(CreditAccount account, long byteCount) {
+        long otherBytes = grantedBytes - overdraftBytes;
+        long demandBytes = overdraftBytes + byteCount;
+        boolean waitsForCalls =
+                exceedsHeap(otherBytes, demandBytes) && !exceedsHeap(otherBytes - callBytes, demandBytes);
+        return !waitsForCalls && (overdraftHolder == null || overdraftHolder.equals(account));
+    }
+
+    /** Returns the overdraft, together with what its holder waits for. */
+    private long computeOverdraftDemand() {
+        Entry waiter = overdraftHolder == null ? null : waiters.oldestFirst.get(overdraftHolder);
+        return overdraftBytes + (waiter == null ? 0 : waiter.requestedBytes);
+    }
+
+    /** Returns whether credit of {@code otherBytes} would take heap that an overdraft of {@code demandBytes} needs. */
+    private boolean exceedsHeap(long otherBytes, long demandBytes) {
+        return otherBytes - Math.max(0, PLANNED_OVERDRAFT_BYTES - demandBytes) > pooledHeapBytes;
+    }
+
+    private void addCallBytes(CreditAccount account, long deltaBytes) {
+        account.callBytes += deltaBytes;
+        callBytes += deltaBytes;
     }
 
     private void endWait(Entry waiter) {
@@ -306,8 +428,14 @@ public final class CreditPool {
 
     private void removeWaiter(CreditAccount account) {
         waiters.removeAccount(account);
-        reserveWaiters.removeAccount(account);
         inputWaiters.removeAccount(account);
+        Integer groupId = groupIdsByWaiter.remove(account);
+        if (groupId != null) {
+            waitersByGroup.computeIfPresent(groupId, (_, queue) -> {
+                queue.removeAccount(account);
+                return queue.isEmpty() ? null : queue;
+            });
+        }
     }
 
     private void extendInputOverdraft(CreditAccount account, long byteCount) {

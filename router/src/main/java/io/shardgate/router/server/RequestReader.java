@@ -282,9 +282,8 @@ final class RequestReader {
             return account.ensureCredit(byteCount, Priority.PIPELINED);
         }
         OptionalInt groupId = connection.estimateGroupId(parser);
-        boolean isReserveOpen = groupId.isPresent() && account.getPool().isReserveOpen(groupId.getAsInt());
-        return isReserveOpen
-                ? account.ensureReserveCredit(byteCount)
+        return groupId.isPresent()
+                ? account.ensureGroupCredit(byteCount, groupId.getAsInt())
                 : account.ensureCredit(byteCount, Priority.REQUIRED);
     }
 

@@ -47,7 +47,7 @@ public final class RespServer implements AutoCloseable {
         this.settings = settings;
         scaler = new LoopScaler(loops.size());
         registry = new ClientRegistry(settings);
-        pool = new CreditPool(settings.maxBufferedBytes(), settings.targetBufferedBytes());
+        pool = settings.createPool();
         spillFiles = new SpillFiles(MAX_SPILLED_BYTES);
         channelBufferLimit = new ChannelBufferLimit(settings.targetBufferedBytes() / 4);
         loops.forEach(loop -> loop.environment().setReplyMemory(new ArrivingReplies(loop)));

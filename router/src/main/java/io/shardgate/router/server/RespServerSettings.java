@@ -1,6 +1,7 @@
 package io.shardgate.router.server;
 
 import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
 import java.time.Duration;
 
 /**
@@ -8,6 +9,7 @@ import java.time.Duration;
  *
  * @param maxBufferedBytes the size of the credit pool
  * @param targetBufferedBytes the size of the pool for reservations that can wait
+ * @param pooledHeapBytes what the heap holds beside the overdraft for the largest command
  * @param writeTimeout how long a client that has replies waiting may read none of them
  * @param tlsBufferBytes what each connection needs beside its allowance
  */
@@ -15,6 +17,7 @@ public record RespServerSettings(
         int maxConnectionCount,
         long maxBufferedBytes,
         long targetBufferedBytes,
+        long pooledHeapBytes,
         Duration writeTimeout,
         int tlsBufferBytes) {
     private static final int MAX_CONNECTION_COUNT = 10_000;
@@ -35,7 +38,11 @@ public record RespServerSettings(
     private static final int TLS_RECORD_BYTES = 18 << 10;
 
     public RespServerSettings(int maxConnectionCount, long maxBufferedBytes, Duration writeTimeout) {
-        this(maxConnectionCount, maxBufferedBytes, maxBufferedBytes, writeTimeout, 0);
+        this(maxConnectionCount, maxBufferedBytes, maxBufferedBytes, maxBufferedBytes, writeTimeout, 0);
+    }
+
+    CreditPool createPool() {
+        return new CreditPool(maxBufferedBytes, targetBufferedBytes, pooledHeapBytes);
     }
 
     /** Returns how much input the smallest read may deliver beyond its own size. */
@@ -56,6 +63,7 @@ public record RespServerSettings(
                 (int) Math.min(MAX_CONNECTION_COUNT, connectionCount),
                 heapBytes / 2,
                 Math.min(Math.min(heapBytes / 2, processBytes / 4), pooledHeapBytes),
+                pooledHeapBytes,
                 Duration.ofSeconds(10),
                 tlsBufferBytes);
     }

@@ -8,6 +8,7 @@ import io.shardgate.router.RouterFixture;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.Priority;
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.testing.FakeEnvironment.SentMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +129,58 @@ class PausedGroupCreditTest {
         assertLoginsAreAnswered(1);
 
         assertLoginsAreAnswered(100);
+    }
+
+    @Test
+    void repliesAboveTheReserveDoNotWaitForThePausedGroup() {
+        sendSaves(100);
+
+        for (int index = 0; index < 10; index++) {
+            assertLargeReadIsAnswered();
+        }
+        assertLoginsAreAnswered(1);
+
+        isPaused = false;
+        serveGroups(500);
+        assertThat(pool.getGrantedBytes()).isZero();
+    }
+
+    @Test
+    void readThatWaitsWhileItsOwnGroupIsFullGetsTheReserveAfterwards() {
+        assertLoginsAreAnswered(1);
+        sendSaves(100);
+        assertThat(pool.reserveGroupBytes(1, 4 << 20, 3)).isTrue();
+        RecordingClient reader = connectClient();
+        reader.queueCommands(LOGIN);
+        serveGroups(2);
+        assertThat(reader.takeOutput()).isEmpty();
+
+        pool.releaseGroupBytes(1, 4 << 20);
+        serveGroups(2);
+
+        assertThat(reader.takeOutput().length()).as(READ_DESCRIPTION).isEqualTo(LOGIN_REPLY.length());
+    }
+
+    @Test
+    @ExpectedFailure(READ_DESCRIPTION)
+    void writeAboveTheReserveLeavesTheOverdraftToAnotherGroup() {
+        String value = "x".repeat(7_000_000);
+        RecordingClient writer = connectClient();
+        assertThat(writer.owner.account.ensureCredit(2L * value.length(), Priority.REQUIRED))
+                .isTrue();
+        writer.sendCommands("HSET {b}:save first " + value + " second " + value);
+
+        assertLargeReadIsAnswered();
+    }
+
+    private void assertLargeReadIsAnswered() {
+        partValue = formatValue(7_000_000);
+        RecordingClient reader = connectClient();
+        reader.queueCommands("MGET {a}:profiles");
+
+        serveGroups(20);
+
+        assertThat(reader.takeOutput().length()).as(READ_DESCRIPTION).isGreaterThan(partValue.length());
     }
 
     private void assertLoginsAreAnswered(int loginCount) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CreditPoolTest {
     private static final long MEBIBYTE = 1 << 20;
@@ -39,6 +41,41 @@ class CreditPoolTest {
         assertThat(pool.getGrantedBytes()).isZero();
     }
 
+    /** Some commands are calls, and some may use the reserve. Each needs its credit in steps, and ends once it has all. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void completesOrderedCommandsBesideCallsAndBorrowersWithinTheHeap(int seed) {
+        Random random = new Random(seed);
+        CreditPool smallPool = new CreditPool(192 * MEBIBYTE, 96 * MEBIBYTE, 96 * MEBIBYTE);
+        assertThat(smallPool.reserveGroupBytes(0, 12 * MEBIBYTE, 3)).isTrue();
+        record Command(ManualOwner owner, Priority priority, long stepBytes) {}
+        List<Command> unfinished = new ArrayList<>();
+        for (int step = 0; step < 1_000_000 && (step < 20_000 || !unfinished.isEmpty()); step++) {
+            if (step < 20_000 && unfinished.size() < 40) {
+                Priority priority = List.of(CALL, REQUIRED, Priority.RESERVE).get(random.nextInt(3));
+                long stepBytes = random.nextInt(10) == 0 ? 45 * MEBIBYTE : random.nextLong(1, 2 * MEBIBYTE);
+                unfinished.add(new Command(new ManualOwner(smallPool), priority, stepBytes));
+            }
+            Command command = unfinished.get(random.nextInt(unfinished.size()));
+            CreditAccount account = command.owner.account;
+            command.owner.runTasks();
+            boolean isFinished = account.getCommandBytes() == 4 * command.stepBytes;
+            if (!isFinished
+                    && (command.priority != Priority.RESERVE || account.ensureGroupCredit(command.stepBytes, 1))) {
+                isFinished = !account.reserveBytes(command.stepBytes, command.priority) && command.priority == CALL;
+            }
+            account.settleCredit();
+            if (isFinished) {
+                account.closeAccount();
+                unfinished.remove(command);
+            }
+            assertThat(smallPool.getGrantedBytes()).isLessThanOrEqualTo((96 + 184) * MEBIBYTE);
+        }
+
+        assertThat(unfinished).isEmpty();
+        assertThat(smallPool.getGrantedBytes()).isZero();
+    }
+
     @Test
     void evictedConnectionDoesNotKeepTheOverdraftForItsLastUnit() {
         assertThat(new ManualOwner(pool).account.reserveBytes(14 * MEBIBYTE, Priority.ARRIVING))
@@ -57,7 +94,7 @@ class CreditPoolTest {
 
     @Test
     void onlyReservationsThatCannotWaitExceedTheTarget() {
-        CreditAccount account = new ManualOwner(new CreditPool(160 * MEBIBYTE, 16 * MEBIBYTE)).account;
+        CreditAccount account = new ManualOwner(new CreditPool(160 * MEBIBYTE, 16 * MEBIBYTE, 16 * MEBIBYTE)).account;
 
         assertThat(account.reserveBytes(16 * MEBIBYTE, PIPELINED)).isFalse();
         assertThat(account.reserveBytes(100 * MEBIBYTE, CALL)).isTrue();

@@ -16,6 +16,8 @@ import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
 import io.shardgate.router.memory.Priority;
 import io.shardgate.testing.ExpectedFailure;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,14 +28,21 @@ class HeapBudgetTest {
     /** The unsent messages of the transport, and the router's own state. */
     private static final long OTHER_BYTES = 64 * MEBIBYTE;
 
-    private static final long LARGEST_COMMAND_BYTES =
-            Limits.MAX_REQUEST_BYTES + 40L * RespRequestParser.MAX_ARGUMENT_COUNT + 2L * Limits.MAX_REPLY_BYTES;
+    private static final long LARGEST_REQUEST_BYTES =
+            Limits.MAX_REQUEST_BYTES + 40L * RespRequestParser.MAX_ARGUMENT_COUNT;
+    private static final long LARGEST_COMMAND_BYTES = LARGEST_REQUEST_BYTES + 2L * Limits.MAX_REPLY_BYTES;
+    private static final long SMALL_HEAP_BYTES = 384 * MEBIBYTE;
+    private static final String CREDIT_DESCRIPTION = "the credit of a small router";
+
+    private final CreditPool smallPool = RespServerSettings.createForMemory(
+                    SMALL_HEAP_BYTES, 2 * SMALL_HEAP_BYTES, false)
+            .createPool();
 
     @ParameterizedTest
     @CsvSource({"320, 256", "320, 640", "384, 768", "512, 1024", "1024, 2048"})
     void fullPoolLeavesHeapForTheOverdraftOfTheLargestCommand(long heapMebibytes, long processMebibytes) {
         var settings = RespServerSettings.createForMemory(heapMebibytes * MEBIBYTE, processMebibytes * MEBIBYTE, false);
-        CreditPool pool = new CreditPool(settings.maxBufferedBytes(), settings.targetBufferedBytes());
+        CreditPool pool = settings.createPool();
         CreditAccount largest = new ManualOwner(pool).account;
         assertThat(new ManualOwner(pool)
                         .account.reserveBytes(settings.targetBufferedBytes() / 4 * 3, Priority.REQUIRED))
@@ -72,19 +81,68 @@ class HeapBudgetTest {
     }
 
     @Test
-    @ExpectedFailure("the credit beside calls")
-    void largestCallsLeaveHeapForTheOverdraftOfTheLargestCommand() {
-        var settings = RespServerSettings.createForMemory(384 * MEBIBYTE, 768 * MEBIBYTE, false);
-        CreditPool pool = new CreditPool(settings.maxBufferedBytes(), settings.targetBufferedBytes());
-        for (int index = 0; index < 3; index++) {
-            new ManualOwner(pool).account.reserveBytes(56 * MEBIBYTE, Priority.CALL);
+    void largestCommandWaitsForTheCallsThatHoldItsHeap() {
+        List<CreditAccount> callers = reserveLargestRequests(Priority.CALL);
+        ManualOwner largest = new ManualOwner(smallPool);
+
+        largest.account.reserveBytes(LARGEST_COMMAND_BYTES, Priority.REQUIRED);
+        assertHeapSuffices();
+
+        for (CreditAccount caller : callers) {
+            caller.closeAccount();
+            assertThat(new ManualOwner(smallPool).account.reserveBytes(LARGEST_REQUEST_BYTES, Priority.CALL))
+                    .isEqualTo(caller.equals(callers.getLast()));
+            assertHeapSuffices();
         }
+        largest.runTasks();
+        assertThat(largest.account.reserveBytes(LARGEST_COMMAND_BYTES, Priority.REQUIRED))
+                .isTrue();
+    }
 
-        new ManualOwner(pool).account.reserveBytes(LARGEST_COMMAND_BYTES, Priority.REQUIRED);
+    @Test
+    void callsLeaveTheHeapThatTheOverdraftHolds() {
+        assertThat(new ManualOwner(smallPool).account.reserveBytes(LARGEST_COMMAND_BYTES, Priority.REQUIRED))
+                .isTrue();
 
-        assertThat(pool.getGrantedBytes() + OTHER_BYTES)
-                .as("the credit beside calls")
-                .isLessThan(384 * MEBIBYTE);
+        reserveLargestRequests(Priority.CALL);
+
+        assertHeapSuffices();
+        assertThat(new ManualOwner(smallPool).account.reserveBytes(MEBIBYTE, Priority.CALL))
+                .isTrue();
+    }
+
+    @Test
+    void overdraftDoesNotWaitForCallCreditThatWaitingCommandsHaveReused() {
+        List<CreditAccount> callers = reserveLargestRequests(Priority.CALL);
+        new ManualOwner(smallPool).account.reserveBytes(LARGEST_COMMAND_BYTES, Priority.REQUIRED);
+
+        callers.forEach(caller -> caller.reserveBytes(MEBIBYTE, Priority.REQUIRED));
+
+        assertThat(smallPool.getGrantedBytes()).isGreaterThan(LARGEST_COMMAND_BYTES + LARGEST_REQUEST_BYTES);
+    }
+
+    @Test
+    @ExpectedFailure(CREDIT_DESCRIPTION)
+    void inputOfBlockingPipelinesLeavesHeapForTheOverdraftOfTheLargestCommand() {
+        reserveLargestRequests(Priority.ARRIVING);
+
+        new ManualOwner(smallPool).account.reserveBytes(LARGEST_COMMAND_BYTES, Priority.REQUIRED);
+
+        assertHeapSuffices();
+    }
+
+    private List<CreditAccount> reserveLargestRequests(Priority priority) {
+        List<CreditAccount> accounts = Stream.generate(() -> new ManualOwner(smallPool).account)
+                .limit(3)
+                .toList();
+        accounts.forEach(account -> account.reserveBytes(LARGEST_REQUEST_BYTES, priority));
+        return accounts;
+    }
+
+    private void assertHeapSuffices() {
+        assertThat(smallPool.getGrantedBytes() + OTHER_BYTES)
+                .as(CREDIT_DESCRIPTION)
+                .isLessThan(SMALL_HEAP_BYTES);
     }
 
     @Test
