@@ -4,14 +4,12 @@ Independent model testers and fixers noted these from reading the code. None has
 
 | Area | Lead |
 |---|---|
-| Router | A command for a down group can keep the pool's overdraft, so that a healthy group's reply above the reserve, a sixteenth of the pool, waits until that outage is reported. |
 | Router | A request that ends one member is sent on to the others. No such request is known, and a router cannot tell that crash from any other. |
 | Tokens | `Pool.createKey` searches about 16,000 keys for each participant on the event loop, in each lookup after a forced recovery. |
 | Backup | A feed that resumes after a reused point number may repeat a copy's `lost` event, and then omit the valid writes with those sequences. |
 | Disks | `revokeUnreportedJoin` may let an outdated disk ID outrank a later replacement. |
-| Router | `DataCommands.lacksFloor` may not be inherited when a connection changes event loops. `StoredReplies` keeps a large reply without credit during `TXNVOTES`. |
+| Router | `StoredReplies` keeps a large reply without credit during `TXNVOTES`. |
 | Expiry | A delayed first probe of the clocks, with one member down, may lengthen relative deadlines. |
-| TLS | `CertificatePath.sortChain` drops a second, cross-signed intermediate certificate. |
 | Tests | Random seeds do not kill the mutant `TokenReadBesideDescendant`. Two ported regression tests allow 15.6 s and 18 s for an error, where their originals allowed 6 s and 10 s, and a third needs `group recover`. |
 | Tests | Under other schedules, `LoadSplitTest`, `snapshotKeepsTheDisputedStore` and `ArchiveRestoreTest` each failed once (seen, not traced). `OperatorRecoveryTest` excuses one `BADTOKEN` of a participant, which is a known issue. |
 

@@ -63,6 +63,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The memory of requests below 16 KiB](memory-of-small-requests.md)
 - [`TOKENMERGE` with a token from after a forced recovery hides a lost write](merge-with-later-token-hides-lost-write.md)
 - [Migrating connections ended a router](migration-copies-floors.md)
+- [A token read could miss a trade after its connection changed event loops](migration-forgets-missing-floors.md)
 - [Pipelined MGETs waited for one timeout after another](multi-slot-reads-in-outage.md)
 - [An oversized request got two replies](oversized-request-answered-twice.md)
 - [Pipelines of small MGETs were refused](parts-in-pipeline-window.md)
@@ -91,6 +92,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The waiting writes of paused clients stopped all large commands](paused-writers-hold-memory.md)
 - [The unread replies of paused clients stopped all large commands](channel-buffers-keep-overdraft.md)
 - [A burst of reads waited for a down group although the reserve was free](waiters-miss-the-reserve.md)
+- [A save for a down group kept the large commands of other groups waiting (partly open)](down-group-keeps-the-overdraft.md)
 - [Commands that waited for a down group kept the replies of healthy ones](retained-parts-fill-the-pool.md)
 - [Thousands of pipelines ran one at a time](many-pipelines-run-serially.md)
 - [Concurrent `CLIENT LIST` commands stalled a router](client-list-stalls-router.md)
@@ -485,6 +487,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`MEMORY USAGE` and `large-keys` failed on the largest hashes](memory-usage-refused-largest-hashes.md)
 - [`hot-keys` missed tags whose writes were pipelined](hot-keys-missed-pipelined-writes.md)
 - [A certificate chain in another order was refused without its cause](certificate-chain-order.md)
+- [A cross-signed intermediate certificate was not sent](cross-signed-intermediate.md)
 - [With TLS, coordinators whose host names end in a dot formed no quorum](coordinator-host-with-final-dot.md)
 
 ## Tests

@@ -36,4 +36,16 @@ of their arrival, and a search beyond 1 MiB still needs it. Opening the reserve 
 100 pipelines of 16 MB did the same at a load of 130 on 32 cores, before these fixes too; the [smaller pool](pool-and-overdraft-exceed-heap.md) delayed three of four probes there, against one with the former size.
 9,000 TLS pipelines on a router of 768 MiB completed 14,214 writes in 25 s, and none in the last seconds. The router used a whole core, probably for each connection's check every 50 ms; this was not traced.
 
+**A second queue was tried, and removed.** The pool cannot tell another client's command from the first one of a pipeline, so some overdrafts went to the 16 connections that had begun to wait last.
+Each waiter was still overtaken only a bounded number of times. In single runs, 2,000 connections each sent five writes of 300 KB to a router of 768 MiB, and 4 s later other clients began commands of 300 KB:
+
+| Variant | Slowest command of each other client |
+|---|---|
+| Unchanged | No reply in 30 s |
+| Every second overdraft, until the connection is idle | 10 to 13 s, for three clients |
+| Every second, but only one for each connection | No reply in 30 s, or 26 to 30 s in another run. A command needs several: for its input, the search for a close, and its reply. |
+| Two of three, for the oldest and the newest, until the first reply | 5 s for one client, and no reply for four, which later waiters had probably displaced |
+
+So it helps only a few clients, and only after the whole burst has arrived. The pipelines themselves completed about 15 writes a second in these variants, and 3,100 with values of 5 KB, which delayed no other client.
+
 **Tests.** `ManyPipelinesTest`, `CreditPoolTest.useBeyondTheCreditPermitsNoFurtherUse` and `tlsRecordsLeaveTheCreditForRunningTheirCommands`.

@@ -15,6 +15,12 @@ With fields of 14 bytes and a reply of 64 MB that has one null, and so is copied
 
 **Cost.** The pool for waiting commands is smaller: 64 MiB with a `--memory` of 256 to 704 MiB, 96 instead of 192 MiB with 768 MiB, and 224 instead of 256 MiB with 1 GiB. Throughput was not measured.
 
-**Still open.** Calls may take half of the heap, because the largest one needs that, and the overdraft ignores them. Making the overdraft wait for them could deadlock beside memory that only it can free, and was not built.
+**Beside calls.** Calls may take half of the heap, because the largest one needs that, and the overdraft ignored them. With five connections of calls for about 60 MB beside three such ordered commands,
+the credit reached 338 MiB, although the router survived. Now calls may use the 184 MiB that are planned for the overdraft only as far as that neither holds nor waits for them, and it waits for the calls that already do.
+The same load then reached 279 MiB (one run each). It waits only if the end of the calls would suffice, and a connection that itself waits has no calls in that count, so the wait cannot deadlock.
+
+This changes nothing while the overdraft is below 88 MiB, or from about 1.1 GiB of `--memory`. Otherwise the largest calls get `TRYAGAIN` until that command ends.
+
+**Still open.** The input of clients that write a whole pipeline before they read may take 7/16 of the heap. The overdraft cannot wait for that, because running those commands may need it.
 
 **Tests.** `HeapBudgetTest`.

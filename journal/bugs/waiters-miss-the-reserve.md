@@ -6,7 +6,7 @@
 
 **Cause.** A request tried the reserve for healthy groups only once. If the burst had just used it, the request waited for ordinary credit, which the down group held, and was not woken when the reserve was free again.
 
-**Fix.** Such a waiter is served from either (`CreditAccount.ensureReserveCredit`).
+**Fix.** Such a waiter is served from either (`CreditAccount.ensureGroupCredit`).
 
 The finished parts of waiting `MGET`s could take the reserve itself, which was [another bug](retained-parts-fill-the-pool.md).
 
