@@ -17,6 +17,7 @@ public final class RespValues {
     public static final byte[] NULL = "_\r\n".getBytes(US_ASCII);
     public static final byte[] RESP2_NULL_ARRAY = "*-1\r\n".getBytes(US_ASCII);
     private static final byte[] RESP2_NULL_STRING = "$-1\r\n".getBytes(US_ASCII);
+    private static final int PAIR_HEADER_BYTES = "*2\r\n".length();
 
     private RespValues() {}
 
@@ -111,6 +112,28 @@ public final class RespValues {
         for (Map.Entry<Integer, byte[]> entry : valuesByOffset.entrySet()) {
             output.put(reply, copiedEnd, entry.getKey() - copiedEnd).put(entry.getValue());
             copiedEnd = skipValue(reply, entry.getKey());
+        }
+        return output.put(reply, copiedEnd, reply.length - copiedEnd).array();
+    }
+
+    /** Returns {@code reply} with flat arrays in place of the arrays of pairs that start at the ascending {@code offsets}. */
+    public static byte[] flattenPairArrays(byte[] reply, List<Integer> offsets) {
+        int length = reply.length;
+        for (int offset : offsets) {
+            length += convertHeader(reply, offset).length
+                    - (skipHeaderAndString(reply, offset) - offset)
+                    - PAIR_HEADER_BYTES * (int) readInteger(reply, offset);
+        }
+        ByteBuffer output = ByteBuffer.allocate(length);
+        int copiedEnd = 0;
+        for (int offset : offsets) {
+            output.put(reply, copiedEnd, offset - copiedEnd).put(convertHeader(reply, offset));
+            copiedEnd = skipHeaderAndString(reply, offset);
+            for (long pairCount = readInteger(reply, offset); pairCount > 0; pairCount--) {
+                int start = copiedEnd + PAIR_HEADER_BYTES;
+                copiedEnd = skipValue(reply, copiedEnd);
+                output.put(reply, start, copiedEnd - start);
+            }
         }
         return output.put(reply, copiedEnd, reply.length - copiedEnd).array();
     }

@@ -1,8 +1,8 @@
 package io.shardgate.protocol.command;
 
 import io.shardgate.protocol.RespValues;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The arguments of {@code HRANDFIELD}.
@@ -36,29 +36,35 @@ public record RandomFieldOptions(long count, boolean hasValues) {
 
     /** Returns the {@code reply} of {@code command} without the nesting of those pairs. */
     public static byte[] flattenPairs(DataCommand command, byte[] reply) {
-        if (reply[0] != '*' || !hasNestedPairs(command)) {
+        if (!hasNestedPairs(command)) {
             return reply;
         }
-        List<byte[]> elements = RespValues.splitArray(reply);
-        return switch (command.type()) {
-            case HRANDFIELD ->
-                RespValues.joinArray(elements.stream()
-                        .flatMap(pair -> RespValues.splitArray(pair).stream())
-                        .toList());
-            case TXN ->
-                elements.get(1)[0] == '*'
-                        ? RespValues.joinArray(
-                                List.of(elements.get(0), flattenSteps(command, RespValues.splitArray(elements.get(1)))))
-                        : reply;
-            default -> flattenSteps(command, elements);
-        };
+        List<Integer> offsets = new ArrayList<>();
+        collectPairArrays(command, reply, 0, offsets);
+        return RespValues.flattenPairArrays(reply, offsets);
     }
 
-    /** The watches that begin an {@code EXEC} have no replies. */
-    private static byte[] flattenSteps(DataCommand command, List<byte[]> replies) {
-        int firstIndex = command.steps().size() - replies.size();
-        return RespValues.joinArray(IntStream.range(0, replies.size())
-                .mapToObj(index -> flattenPairs(command.steps().get(firstIndex + index), replies.get(index)))
-                .toList());
+    /** Adds the offsets of the arrays of pairs in the reply of {@code command}, which begins at {@code offset}. */
+    private static void collectPairArrays(DataCommand command, byte[] reply, int offset, List<Integer> offsets) {
+        if (reply[offset] != '*' || !hasNestedPairs(command)) {
+            return;
+        } else if (command.type() == CommandType.HRANDFIELD) {
+            offsets.add(offset);
+            return;
+        }
+        int stepsOffset = command.type() == CommandType.TXN
+                ? RespValues.skipValue(reply, RespValues.skipHeaderAndString(reply, offset))
+                : offset;
+        if (reply[stepsOffset] == '*') {
+            List<DataCommand> steps = command.steps();
+            int stepOffset = RespValues.skipHeaderAndString(reply, stepsOffset);
+            // The watches that begin an EXEC have no replies.
+            for (int index = steps.size() - (int) RespValues.readInteger(reply, stepsOffset);
+                    index < steps.size();
+                    index++) {
+                collectPairArrays(steps.get(index), reply, stepOffset, offsets);
+                stepOffset = RespValues.skipValue(reply, stepOffset);
+            }
+        }
     }
 }

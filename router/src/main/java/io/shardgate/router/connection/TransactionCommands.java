@@ -279,6 +279,8 @@ final class TransactionCommands {
         return () -> dataCommands.sendParts(pending, ShardCommand.splitCommand(exec, router.getPools()), results -> {
             byte[] reply =
                     pending.isResp3 ? results[0].reply() : RandomFieldOptions.flattenPairs(exec, results[0].reply());
+            // The original must be unreachable before a later step copies the reply again.
+            Arrays.fill(results, null);
             boolean isAborted = Arrays.equals(reply, RespValues.NULL);
             pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));
         });
