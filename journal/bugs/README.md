@@ -64,6 +64,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The memory of requests below 16 KiB](memory-of-small-requests.md)
 - [`TOKENMERGE` with a token from after a forced recovery hides a lost write](merge-with-later-token-hides-lost-write.md)
 - [Migrating connections ended a router](migration-copies-floors.md)
+- [A token read could miss a trade after its connection changed event loops](migration-forgets-missing-floors.md)
 - [Pipelined MGETs waited for one timeout after another](multi-slot-reads-in-outage.md)
 - [An oversized request got two replies](oversized-request-answered-twice.md)
 - [Pipelines of small MGETs were refused](parts-in-pipeline-window.md)
@@ -71,6 +72,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A queued large write hid a stall](queued-write-hides-a-stall.md)
 - [A client that did not read kept other clients' large reads refused](replies-of-an-inactive-client.md)
 - [Copies of a reply ended a router](reply-copies.md)
+- [`HRANDFIELD` with `WITHVALUES` in a transaction ended a router](flattened-pairs-end-router.md)
 - [A resent pipeline read the state after its own write](resent-read-before-write.md)
 - [Resent reads of a million fields ended a router](resent-reads-ended-router.md)
 - [`AUTH` after `RESET` closed a used connection](reset-closed-used-connection.md)
@@ -92,6 +94,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The waiting writes of paused clients stopped all large commands](paused-writers-hold-memory.md)
 - [The unread replies of paused clients stopped all large commands](channel-buffers-keep-overdraft.md)
 - [A burst of reads waited for a down group although the reserve was free](waiters-miss-the-reserve.md)
+- [A save for a down group kept the large commands of other groups waiting (partly open)](down-group-keeps-the-overdraft.md)
 - [Commands that waited for a down group kept the replies of healthy ones](retained-parts-fill-the-pool.md)
 - [Thousands of pipelines ran one at a time](many-pipelines-run-serially.md)
 - [Concurrent `CLIENT LIST` commands stalled a router](client-list-stalls-router.md)
@@ -477,6 +480,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`--allow-temporary-fence` excused a promoted replica](temporary-fence-excused-promotion.md)
 - [`changes` ran out of heap on one write within the limits](feed-exhausted-its-heap-on-one-write.md)
 - [A resumed feed omitted a write that expired after its start](resumed-feed-omitted-expired-write.md)
+- [After one slow `HRANDFIELD`, equal commands got the same sample](random-sample-repeated.md)
+- [The manual misdated a participant's line in the feed](participant-line-time.md)
 - [`--tag` selected another player under an uninstalled locale](tag-under-missing-locale.md)
 - [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)
 - [One host's scrapes delayed `/ready`](shared-scrapes.md)
@@ -493,6 +498,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`MEMORY USAGE` and `large-keys` failed on the largest hashes](memory-usage-refused-largest-hashes.md)
 - [`hot-keys` missed tags whose writes were pipelined](hot-keys-missed-pipelined-writes.md)
 - [A certificate chain in another order was refused without its cause](certificate-chain-order.md)
+- [A cross-signed intermediate certificate was not sent](cross-signed-intermediate.md)
 - [With TLS, coordinators whose host names end in a dot formed no quorum](coordinator-host-with-final-dot.md)
 
 ## Tests
