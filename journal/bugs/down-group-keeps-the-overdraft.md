@@ -1,6 +1,6 @@
 # A save for a down group kept the large commands of other groups waiting
 
-**Found by** a model's reading of the code, and then shown on real processes. 0.3.0 has the same overdraft.
+**Found by** a model's reading of the code, and then shown on real processes. An independent model tester of the clients met it too, with saves of 8 MiB. 0.3.0 has the same overdraft.
 
 **Symptom.** 600 saves of 500 KB waited for a paused group on a router of 768 MiB. Reads and writes of 7 MB on a healthy group took 14 s, until that outage was reported, and so did some reads of 100 KB beside them.
 

@@ -137,18 +137,12 @@ final class ReplyReservation {
                 : source.getDefaultReplyBytes();
     }
 
-    /** The oldest command of a connection may also use the credit that is reserved for the groups that answer. */
-    private boolean reserveBytes(RequestCredit source, long byteCount, boolean isArriving) {
-        return (source.getPriority() != Priority.REQUIRED || source.getAccount().ensureGroupCredit(byteCount, groupId))
-                && source.reserveBytes(byteCount, isArriving);
-    }
-
     private boolean growReservation(RequestCredit source, int replyBytes, boolean isArriving) {
         // An ordered reply is copied when it is combined with others, split, or converted to RESP2.
         long copyCount = request.isOrdered && replyBytes >= AdmissionLimits.BULK_BYTES ? 2 : 1;
         long coveredBytes = replyBytes + (isArriving ? 0L : MAX_ENVELOPE_BYTES);
         long missingBytes = Math.max(MIN_RESERVED_BYTES, copyCount * coveredBytes) - reservedBytes;
-        if (missingBytes > 0 && !reserveBytes(source, missingBytes, isArriving)) {
+        if (missingBytes > 0 && !source.reserveForGroup(missingBytes, groupId, isArriving)) {
             return false;
         }
         reservedBytes += Math.max(0, missingBytes);

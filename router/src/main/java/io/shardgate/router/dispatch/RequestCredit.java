@@ -14,6 +14,12 @@ public interface RequestCredit {
     /** Adds {@code byteCount} to the account, unless the connection or the pool is at its limit. */
     boolean reserveBytes(long byteCount, boolean isReplyArriving);
 
+    /** Like {@link #reserveBytes}, but the oldest command of a connection may also use the credit that is reserved for the groups that answer. */
+    default boolean reserveForGroup(long byteCount, int groupId, boolean isReplyArriving) {
+        return (getPriority() != Priority.REQUIRED || getAccount().ensureGroupCredit(byteCount, groupId))
+                && reserveBytes(byteCount, isReplyArriving);
+    }
+
     /** Returns the reply size to assume for a read without a prediction. */
     default int getDefaultReplyBytes() {
         return 0;

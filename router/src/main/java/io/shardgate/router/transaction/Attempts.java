@@ -156,7 +156,11 @@ final class Attempts {
 
     /** Counts the retained replies for the group of the part at {@code partIndex}, which may drop them. */
     void awaitPart(int partIndex) {
-        retained.awaitGroup(() -> context.routes().getShard(context.computeShardId(plan.getKey(partIndex))).groupId);
+        retained.awaitGroup(() -> getGroupId(partIndex));
+    }
+
+    int getGroupId(int partIndex) {
+        return context.routes().getShard(context.computeShardId(plan.getKey(partIndex))).groupId;
     }
 
     private final class VoteCollector {

@@ -1,6 +1,7 @@
 package io.shardgate.router.transaction;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.CommitCommands;
@@ -8,10 +9,17 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.protocol.command.TransactionReplies;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.RequestCredit;
+import io.shardgate.router.dispatch.RequestOrigin;
+import io.shardgate.router.memory.CreditAccount;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Reads several slots. Invariant: there is an instant during the request at which all keys had the returned values.
@@ -22,23 +30,73 @@ import java.util.function.IntFunction;
 final class ReadTransaction {
     private static final int OPTIMISTIC_ATTEMPT_COUNT = 3;
 
+    /** The objects and the encoding of the step that validates one key, without that key. */
+    private static final int VALIDATION_STEP_BYTES = 320;
+
+    private static final CallResult NO_CREDIT = CallResult.createError(
+            CallResult.Status.TRYAGAIN, "the router has no free memory to validate the keys of the transaction");
+
     private final Attempts attempts;
     private final TransactionPlan plan;
     private final Consumer<CallResult> callback;
+
+    /** The credit for the validation commands, which the transaction holds until its end. */
+    private long reservedBytes;
 
     /** Rises when a group refuses the locks, for its space or its format level. */
     private int firstLockingRetry = OPTIMISTIC_ATTEMPT_COUNT;
 
     ReadTransaction(Attempts attempts, Consumer<CallResult> callback) {
         this.attempts = attempts;
-        this.callback = callback;
+        this.callback = result -> {
+            if (reservedBytes > 0) {
+                requireNonNull(attempts.request.origin()).credit().getAccount().addBytes(-reservedBytes);
+                reservedBytes = 0;
+            }
+            callback.accept(result);
+        };
         plan = attempts.plan;
         if (plan.command().isWrite()) {
             throw new IllegalArgumentException("the release of the locks would apply the write steps of the command");
         }
     }
 
-    void startAttempt() {
+    /** Starts once there is credit for the validation commands. A {@code CALL} cannot wait for that. */
+    void startTransaction() {
+        RequestOrigin origin = attempts.request.origin();
+        long validationBytes = plan.parts().stream()
+                .flatMap(ReadTransaction::streamDistinctKeys)
+                .mapToLong(key -> VALIDATION_STEP_BYTES + key.length)
+                .sum();
+        if (origin == null || validationBytes <= CreditAccount.ALLOWANCE_BYTES) {
+            startAttempt();
+        } else if (!startWithCredit(origin.credit(), validationBytes)) {
+            if (attempts.request.isOrdered()) {
+                origin.credit().awaitAdmission(() -> {
+                    attempts.recordWait();
+                    return startWithCredit(origin.credit(), validationBytes);
+                });
+            } else {
+                callback.accept(NO_CREDIT);
+            }
+        }
+    }
+
+    private boolean startWithCredit(RequestCredit credit, long validationBytes) {
+        boolean isReserved = credit.reserveForGroup(validationBytes, attempts.getGroupId(0), false);
+        if (isReserved) {
+            reservedBytes = validationBytes;
+            startAttempt();
+        }
+        return isReserved;
+    }
+
+    private static Stream<byte[]> streamDistinctKeys(DataCommand part) {
+        Set<ByteBuffer> seenKeys = new HashSet<>();
+        return part.getKeys().stream().filter(key -> seenKeys.add(ByteBuffer.wrap(key)));
+    }
+
+    private void startAttempt() {
         if (attempts.getRetryCount() >= firstLockingRetry) {
             attempts.prepareParts(0, this::handleVotes);
         } else {
@@ -58,7 +116,7 @@ final class ReadTransaction {
 
     private DataCommand createValidation(int partIndex, long sequence) {
         return InternalCommands.createExec(
-                plan.parts().get(partIndex).getKeys().stream()
+                streamDistinctKeys(plan.parts().get(partIndex))
                         .map(key -> new InternalCommands.Watch(key, sequence))
                         .toList(),
                 List.of());
