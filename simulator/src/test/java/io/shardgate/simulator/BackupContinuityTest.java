@@ -11,7 +11,9 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupReport;
+import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
@@ -20,6 +22,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
@@ -30,7 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup keeps its settings and its chains, whatever the cluster or the archive loses. */
 class BackupContinuityTest {
@@ -210,8 +216,9 @@ class BackupContinuityTest {
         backup.waitForRestorePoint();
     }
 
-    @Test
-    void groupIsRemovedOnlyAfterItsWritesAreArchived() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void groupIsRemovedOnlyAfterItsWritesAreArchived(int restartedMemberCount) throws IOException {
         cluster.getArchive().setFailureProbability(1);
         ShardChain formerChain = backup.readLastChain(0);
         scenario.submitDeposit();
@@ -219,11 +226,92 @@ class BackupContinuityTest {
         List<AdminResult> results = new ArrayList<>();
         cluster.getAdmin().sendCommand(new AdminCommand.RemoveGroup(0), 60 * SECOND, results::add);
         scenario.runForMillis(8_000);
+        Stream.concat(Stream.of(scenario.getPrimary(0)), cluster.getGroupHosts(0).stream())
+                .distinct()
+                .limit(restartedMemberCount)
+                .forEach(Host::killProcess);
+        scenario.runForMillis(5_000);
+        assertThat(results).isEmpty();
         cluster.getArchive().setFailureProbability(0);
+        // The other group's points must not end the wait either.
+        scenario.runForMillis(10_000);
+        cluster.getGroupHosts(0).forEach(Host::startProcess);
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
         cluster.getGroupHosts(0).forEach(Host::killProcess);
         backup.waitForRestorePoint();
         assertThat(backup.readLastChain(0).checkpoint()).isEqualTo(formerChain.checkpoint());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostGroupIsRemovedOnceItsWritesAreArchivedOrTheBackupHasStopped(boolean isArchived) {
+        cluster.getArchive().setFailureProbability(isArchived ? 0 : 1);
+        scenario.submitDeposit();
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(5_000);
+        cluster.getGroupHosts(0).forEach(Host::killProcess);
+        cluster.getArchive().setFailureProbability(0);
+        List<AdminResult> results = new ArrayList<>();
+        cluster.getAdmin().sendCommand(new AdminCommand.RemoveGroup(0), 60 * SECOND, results::add);
+
+        if (!isArchived) {
+            scenario.runForMillis(30_000);
+            assertThat(results).isEmpty();
+            cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        }
+
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pointsThatAnOutdatedArchiveLacksStayMissing(boolean restartsCluster) throws IOException {
+        Map<String, byte[]> outdatedObjects = Map.copyOf(objects);
+        scenario.submitDeposit();
+        scenario.runForMillis(5_000);
+        objects.clear();
+        objects.putAll(outdatedObjects);
+        if (restartsCluster) {
+            restartAll(cluster.getMetadata().copyContents());
+        }
+
+        backup.waitForRestorePoint();
+
+        assertThat(ArchiveVerifier.verifyArchive(backup.archive, _ -> {}).problems())
+                .as("the verifier's problems")
+                .anyMatch(problem -> problem.contains("the points between"));
+    }
+
+    @Test
+    void backupContinuesAfterTheReplacementOfTheOnlyMemberThatAPointLists() throws IOException {
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        scenario.runForMillis(1_000);
+        objects.clear();
+        StorageHost primary = scenario.getPrimary(0);
+        Fault loss = scenario.network.dropMessages(
+                Scenario.hasType(CutReply.class).and(Scenario.hasSender(primary).negate()));
+        startBackup(3_600_000);
+        scenario.runUntil(() -> objects.keySet().stream().anyMatch(name -> name.contains("/points/")));
+        assertThat(backup.archive
+                        .readPoint(backup.archive.listPoints().getLast())
+                        .directories())
+                .extracting(MemberDirectory::nodeId)
+                .containsExactly(primary.getNodeId());
+        cluster.getArchive().setFailureProbability(1);
+        StorageHost spare = cluster.addStorageHost(0);
+        spare.startProcess();
+        primary.setExitListener(() -> {});
+        cluster.runCommand(
+                new AdminCommand.ReplaceNode(primary.getNodeId(), spare.getNodeId(), false), AdminResult.Done.class);
+        primary.killProcess();
+        cluster.getArchive().setFailureProbability(0);
+        cluster.getCoordinators().forEach(Host::killProcess);
+        loss.endFault();
+        cluster.getCoordinators().forEach(Host::startProcess);
+
+        backup.waitForRestorePoint();
+
+        assertThat(backup.fetchStatus().problem()).isEmpty();
     }
 
     private void startBackup(long retentionMillis) {

@@ -16,7 +16,7 @@ import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.core.admin.BackupStatus;
-import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import java.io.IOException;
 import java.util.Collections;
@@ -25,8 +25,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,19 +49,23 @@ final class PointCatalog {
             long recordedNumber) {}
 
     private final BackupContext context;
+    private final LongConsumer pointListener;
     private final Runnable changeListener;
 
     /** The known points with the last number, and the later ones whose writes may have taken effect. */
     private final Set<PointName> recentNames = new HashSet<>();
 
-    /** Those of the members that have answered under these settings. */
-    private final Set<Long> directoryBirthTimes = new LinkedHashSet<>();
+    /** Those of the members that have answered under these settings, in the order of their last answers. */
+    private final SequencedSet<MemberDirectory> directories = new LinkedHashSet<>();
+
+    /** A member of release 0.3.0 has answered under these settings. Its directory may be one of the last point's. */
+    private boolean hasUnidentifiedDirectory;
 
     private List<StoreDifference> knownDifferences = List.of();
     private @Nullable RestorePoint lastPoint;
     private @Nullable PointName lastName;
 
-    /** That of the newest point at the load, even if it was deleted. Using it again would hide the deletion. */
+    /** That of the newest point at the load, even if the archive has lost it. Using it again would hide that loss. */
     private long recordedNumber;
 
     private long earliestMillis;
@@ -73,8 +80,18 @@ final class PointCatalog {
     /** What another cluster with this ID had recorded by the last poll, or an empty string. */
     private String conflictProblem = "";
 
-    /** {@code changeListener} runs instead of a write if the archive is no longer the one that was loaded. */
-    PointCatalog(BackupContext context, long ageMillis, Runnable changeListener) {
+    /**
+     * @param pointListener receives the number of each written point
+     * @param changeListener runs instead of a write if the archive is no longer the one that was loaded
+     */
+    PointCatalog(
+            BackupContext context,
+            long ageMillis,
+            long lastPointNumber,
+            LongConsumer pointListener,
+            Runnable changeListener) {
+        this.recordedNumber = lastPointNumber;
+        this.pointListener = pointListener;
         this.context = context;
         this.changeListener = changeListener;
         this.progressMillis = context.getMillis() - ageMillis;
@@ -87,7 +104,7 @@ final class PointCatalog {
                 listing -> {
                     lastPoint = listing.lastPoint();
                     knownDifferences = listing.differences();
-                    recordedNumber = listing.recordedNumber();
+                    recordedNumber = Math.max(recordedNumber, listing.recordedNumber());
                     listing.names().forEach(this::recordName);
                     if (findContinuedPoint().isPresent() && latestMillis > 0) {
                         progressMillis = context.getMillis()
@@ -129,10 +146,11 @@ final class PointCatalog {
         return "";
     }
 
-    /** {@code birthTimeNanos} is that of a member's data directory, or 0. */
-    void recordDirectory(long birthTimeNanos) {
-        if (birthTimeNanos != 0) {
-            directoryBirthTimes.add(birthTimeNanos);
+    void recordDirectory(@Nullable MemberDirectory directory) {
+        if (directory == null) {
+            hasUnidentifiedDirectory = true;
+        } else {
+            directories.addLast(directory);
         }
     }
 
@@ -162,23 +180,26 @@ final class PointCatalog {
         return knownDifferences;
     }
 
+    /** A point tells nothing if all of its members have been replaced. It may list only one. */
     private boolean isOfOtherDirectories(RestorePoint point) {
-        return !point.directoryBirthTimes().isEmpty()
-                && Collections.disjoint(directoryBirthTimes, point.directoryBirthTimes());
+        return !hasUnidentifiedDirectory
+                && point.directories().stream().anyMatch(this::isOfMember)
+                && Collections.disjoint(directories, point.directories());
     }
 
-    /** Keeps the directories of absent members, up to a bound. */
-    private List<Long> listDirectoryBirthTimes() {
-        if (context.coordinator.writer.getFormatLevel() < FormatLevels.ARCHIVED_DIRECTORIES) {
-            return List.of();
-        }
-        return Stream.concat(
-                        directoryBirthTimes.stream(),
-                        findContinuedPoint().stream().flatMap(point -> point.directoryBirthTimes().stream()))
-                .distinct()
-                .limit(directoryBirthTimes.size()
-                        + 3L * context.state.getGroups().size())
-                .toList();
+    private boolean isOfMember(MemberDirectory directory) {
+        return context.state.findGroupOf(directory.nodeId()) != null;
+    }
+
+    /** Keeps the directories of absent members, but no former one, because a copy may be put there. */
+    private List<MemberDirectory> listDirectories() {
+        Map<String, MemberDirectory> directoriesByNodeId = new TreeMap<>();
+        Stream.concat(
+                        findContinuedPoint().stream().flatMap(point -> point.directories().stream()),
+                        directories.stream())
+                .filter(this::isOfMember)
+                .forEach(directory -> directoriesByNodeId.put(directory.nodeId(), directory));
+        return List.copyOf(directoriesByNodeId.values());
     }
 
     /** Returns the last point if it has another backupId, and a settings version from after this backup's start. */
@@ -211,7 +232,7 @@ final class PointCatalog {
                 lastPoint == null || hasRegression(lastPoint, shards) ? name.number() : lastPoint.regressionNumber(),
                 getRetentionRule(),
                 cut.mergeDifferences(knownDifferences),
-                listDirectoryBirthTimes());
+                listDirectories());
         boolean isStarting = lastPoint != null
                 && findContinuedPoint().isEmpty()
                 && findPointOfNewerBackup().isEmpty();
@@ -239,6 +260,7 @@ final class PointCatalog {
                     knownDifferences = point.differences();
                     conflictProblem = isStarting ? "" : conflictProblem;
                     recordName(name);
+                    pointListener.accept(name.number());
                     if (name.isConsistent()) {
                         hasOwnRestorePoint = true;
                         progressMillis = context.getMillis();
