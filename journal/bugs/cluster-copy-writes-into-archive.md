@@ -52,5 +52,5 @@ The tests are `CopyBeforeUpgradeTest` and `DataDirectoryTest`.
 **A regression of the third fix.** The first points of a backup can list a single member. If that one was replaced, the original took itself for a copy, and its backup waited for good (seeds 9000711 and 9006293 at commit 63aca984).
 The check now needs a listed node that is still a member (`BackupContinuityTest.backupContinuesAfterTheReplacementOfTheOnlyMemberThatAPointLists`). Excusing a member with a new disk ID too was rejected, because a copy's disks can all get new IDs.
 
-**Open.** If 0.3.0 wrote the last point, nothing identifies the original's directories, and a member of 0.3.0 identifies none of the copy's. `CopyBeforeUpgradeTest` has an expected failure for the first case.
+**Open.** If 0.3.0 wrote the last point, nothing identifies the original's directories, and a member of 0.3.0 identifies none of the copy's. Nor does a point whose members have all been replaced. `CopyBeforeUpgradeTest` has an expected failure for the first case.
 Refusing a point that precedes all birth times was considered, and not built. It compares the clocks of different hosts, so a wrong one would stop the backup in an upgrade, and it misses a copy from before an idle original's last point.
