@@ -100,7 +100,7 @@ class LostHistoryTest extends RecoveryFixture {
     /** Without unique sequences, nothing tells this history from that of {@link #tokenAndKeyVersionOfAMissedTermAreRefused}. */
     @Test
     void keptWriteIsReadAndRetriedIfItsRouterIsLostWithTheCoordinatorsAndTwoDisks() {
-        String token = recoverAfterLossOfCoordinators(scenario.router::killProcess);
+        String token = recoverAfterLossOfCoordinators(100, scenario.router::killProcess);
 
         if (hasUniqueSequences) {
             assertThat(readCounter(token).toString()).endsWith(", 1]");
@@ -120,13 +120,23 @@ class LostHistoryTest extends RecoveryFixture {
 
     @Test
     void routerProvesAKeptWriteToRebuiltCoordinators() {
-        assertThat(readValue(recoverAfterLossOfCoordinators(() -> {}))).isEqualTo("1");
+        assertThat(readValue(recoverAfterLossOfCoordinators(100, () -> {}))).isEqualTo("1");
     }
 
-    /** Returns the token of the last write. */
-    private String recoverAfterLossOfCoordinators(Runnable routerFault) {
+    @Test
+    void savedStateProvesAnOlderWriteWithoutTheCoordinatorsAndItsRouter() {
+        // The saves that follow the start of a cluster would cover the write too.
+        scenario.runForMillis(60_000);
+
+        String token = recoverAfterLossOfCoordinators(13_000, scenario.router::killProcess);
+
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    /** Returns the token of the last write, which precedes the faults by {@code delayMillis}. */
+    private String recoverAfterLossOfCoordinators(long delayMillis, Runnable routerFault) {
         String token = incrementCounter();
-        scenario.runForMillis(100);
+        scenario.runForMillis(delayMillis);
         List<StorageHost> lostHosts = List.of(scenario.getPrimary(0), scenario.getSyncFollower(0));
         scenario.cluster.getCoordinators().forEach(Host::killProcess);
         routerFault.run();

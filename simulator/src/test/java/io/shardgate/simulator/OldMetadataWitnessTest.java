@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
@@ -27,6 +28,21 @@ class OldMetadataWitnessTest {
         StorageHost primary = scenario.getPrimary(0);
         assertGroupWaitsForPrimary(() -> {
             primary.replaceImage(new DiskImage());
+            primary.startProcess();
+        });
+    }
+
+    /** The primary's old disk confirms the group too, but its process does not join. */
+    @Test
+    void routerThatKnowsTheLastTermMakesAGroupWaitThatTwoOldDisksHaveConfirmed() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
+        StorageHost primary = scenario.getPrimary(0);
+        DiskImage oldImage = primary.getImage().createCopy();
+        assertGroupWaitsForPrimary(() -> {
+            scenario.network.dropMessages(Scenario.hasType(JoinGrant.class)
+                    .and(Scenario.hasReceiver(primary))
+                    .and(_ -> primary.getImage().equals(oldImage)));
+            primary.replaceImage(oldImage);
             primary.startProcess();
         });
     }

@@ -10,6 +10,8 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,32 @@ class RecoveryOnEmptyCoordinatorsTest extends RecoveryFixture {
         assertThatCode(() -> scenario.cluster.runCommand(new PreviewRecovery(0), AdminResult.Recovery.class))
                 .as("the dry run")
                 .doesNotThrowAnyException();
+    }
+
+    /** The survivor keeps running, so it stays verified, and no router remembers the later terms. */
+    @Test
+    void recoveryFromAnIsolatedMemberOutranksTheTermsThatItHasMissed() {
+        StorageHost survivor = scenario.getPrimary(0);
+        StorageHost abandoned = scenario.getSyncFollower(0);
+        StorageHost emptied = scenario.getAsyncFollower(0);
+        Fault partition =
+                scenario.network.dropMessages(Scenario.hasSender(survivor).or(Scenario.hasReceiver(survivor)));
+        scenario.awaitFailover(survivor);
+        scenario.runForMillis(1_000);
+        scenario.cluster.runCommand(new SwitchPrimary(0, ""), AdminResult.Done.class);
+        long abandonedTerm = abandoned.getStatus().term();
+        abandoned.killProcess();
+        emptied.replaceImage(new DiskImage());
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        rebuildCoordinators();
+        emptied.startProcess();
+        partition.endFault();
+        scenario.runForMillis(3_000);
+        assertThat(survivor.isVerified()).isTrue();
+
+        runRecovery(new RecoverGroup(0, List.of(abandoned.getNodeId()), List.of()));
+
+        assertThat(survivor.getStatus().term()).isGreaterThan(abandonedTerm);
     }
 
     @Test
