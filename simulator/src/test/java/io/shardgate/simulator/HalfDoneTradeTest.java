@@ -17,8 +17,8 @@ import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,18 +131,39 @@ class HalfDoneTradeTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the receipts after 35 minutes")
     void receiptsAreDiscardedAlthoughACoordinatorWasElectedMeanwhile() {
         runTrade(false);
         scenario.runForMillis(TimeUnit.MINUTES.toMillis(10));
-        Host coordinator = scenario.getElectedCoordinator();
-        coordinator.killProcess();
-        coordinator.startProcess();
+        restartElectedCoordinator();
 
         scenario.runForMillis(TimeUnit.MINUTES.toMillis(25));
 
         assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS))
                 .as("the receipts after 35 minutes")
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void receiptsStayForThirtyMinutesAfterARecoveryAcrossElections(boolean isMetadataLost) {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        runTrade(false);
+        scenario.runForMillis(TimeUnit.MINUTES.toMillis(11));
+        recoverFrom(survivor, lag);
+        scenario.cluster.waitUntilHealthy();
+        if (isMetadataLost) {
+            scenario.cluster.getCoordinators().forEach(Host::killProcess);
+            scenario.cluster.getMetadata().restoreContents(Map.of());
+            scenario.cluster.getCoordinators().forEach(Host::startProcess);
+            scenario.cluster.waitUntilHealthy();
+        }
+
+        runWithElections(30);
+        assertOneLostPart();
+
+        runWithElections(4);
+        assertThat(scenario.getPrimary(1).getDisk().listRows(RowTables.RECEIPTS))
                 .isEmpty();
     }
 
@@ -198,6 +219,19 @@ class HalfDoneTradeTest extends RecoveryFixture {
         assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + otherKey + " " + thirdKey)))
                 .hasToString("[traded, null]");
         assertThat(check.lostParts()).map(part -> new String(part.key(), UTF_8)).containsExactly(thirdKey);
+    }
+
+    private void runWithElections(int minuteCount) {
+        for (int minute = 0; minute < minuteCount; minute++) {
+            restartElectedCoordinator();
+            scenario.runForMillis(TimeUnit.MINUTES.toMillis(1));
+        }
+    }
+
+    private void restartElectedCoordinator() {
+        Host coordinator = scenario.getElectedCoordinator();
+        coordinator.killProcess();
+        coordinator.startProcess();
     }
 
     private TransactionCheck checkAfterLosingTrade(String... command) {

@@ -11,10 +11,10 @@ import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -327,17 +327,42 @@ class WrongClockTest {
 
     @Test
     void expiredRecordIsFreedWithoutRestarts() {
-        checkExpiredRecordIsFreed(false);
+        checkExpiredRecordIsFreed(_ -> {});
     }
 
     @Test
-    @ExpectedFailure("the request record is freed after its retention")
     void expiredRecordIsFreedAlthoughEachMemberRestartsEverySixMinutes() {
-        checkExpiredRecordIsFreed(true);
+        checkExpiredRecordIsFreed(round -> restartHosts(List.of(members.get(round % members.size()))));
+    }
+
+    @Test
+    void expiredRecordIsFreedAlthoughEveryHostRestartsEveryTwoMinutes() {
+        checkExpiredRecordIsFreed(_ -> restartHosts(scenario.cluster.getHosts()));
+    }
+
+    /** The error begins at different points of the first two confirmation periods. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10, 15})
+    void restartsDuringAShortErrorOfAllClocksFreeNoCurrentRecord(int startMinute) {
+        String firstId = createRequestId(0);
+        assertIncrements(firstId);
+        checkWritesUntil(getTrueTimeMillis() + startMinute * MINUTE_MILLIS);
+        List<? extends Host> hosts = scenario.cluster.getHosts();
+        setClocks(hosts, DAY_MILLIS);
+        long correctionMillis = getTrueTimeMillis() + 10 * MINUTE_MILLIS;
+
+        while (getTrueTimeMillis() < correctionMillis) {
+            restartHosts(hosts);
+            checkWritesUntil(Math.min(correctionMillis, getTrueTimeMillis() + 3 * MINUTE_MILLIS));
+        }
+        setClocks(hosts, 0);
+        checkWritesUntil(correctionMillis + 2 * MINUTE_MILLIS);
+
+        assertThat(sendIncrement(firstId)).isEqualTo("1");
     }
 
     /** Runs for 24 minutes, of which the record's retention and batch cover at most 7. */
-    private void checkExpiredRecordIsFreed(boolean hasRestarts) {
+    private void checkExpiredRecordIsFreed(IntConsumer roundAction) {
         String requestId = createRequestId(-59 * MINUTE_MILLIS);
         assertIncrements(requestId);
         assertThat(scenario.runCommand("GETREPLY", key, requestId).getElement(0).getText())
@@ -345,9 +370,7 @@ class WrongClockTest {
 
         for (int round = 0; round < 12; round++) {
             checkWritesUntil(getTrueTimeMillis() + 2 * MINUTE_MILLIS);
-            if (hasRestarts) {
-                restartHosts(List.of(members.get(round % members.size())));
-            }
+            roundAction.accept(round);
         }
 
         assertThat(scenario.runCommand("GETREPLY", key, requestId).isNull())

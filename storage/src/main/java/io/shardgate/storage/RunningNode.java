@@ -66,6 +66,7 @@ import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.LogCompactor;
 import io.shardgate.storage.state.LogRotation;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.SavedClockHistory;
 import io.shardgate.storage.state.ShardState;
 import io.shardgate.storage.state.UnusedStores;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final TimingReporter timings;
     private final UnusedStores unusedStores;
     private final LogRotation logRotation;
+    private final SavedClockHistory savedClockHistory;
     private final PoolUpdater pools;
     private final RecoveryService recovery;
     private final ReceiptService receipts;
@@ -126,6 +128,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.heartbeats = new HeartbeatSchedule(context);
         this.scrubber = new Scrubber(context, data, repairs);
         this.logRotation = new LogRotation(context, data);
+        this.savedClockHistory = new SavedClockHistory(context, data.state());
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);
@@ -404,6 +407,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         unusedStores.handleTick();
         pools.createProposedStores();
         duplicateStateFilesIfDue();
+        savedClockHistory.saveIfDue();
         timings.handleTick(isReportDue);
         if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();

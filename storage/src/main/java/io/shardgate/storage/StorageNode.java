@@ -3,6 +3,7 @@ package io.shardgate.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.core.clock.ClockHistoryTracker;
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.OutvotedClocks;
 import io.shardgate.core.clock.ProcessClock;
@@ -44,6 +45,7 @@ public final class StorageNode implements StateMachine {
                 clock,
                 new RemoteClock(),
                 new OutvotedClocks(),
+                new ClockHistoryTracker(clock.getConfirmationMillis()),
                 new SpaceGuard(environment, disk));
         clock.registerMetrics();
         GroupClock.loadClasses();

@@ -145,7 +145,7 @@ class ConnectionTest {
             random.nextBytes(payload);
             List<LogEntry> entries =
                     List.of(new LogEntry(1, payload), new LogEntry(2, new byte[300]), new LogEntry(3, payload));
-            appends.add(new Append(1, 2, index, entries, 3, 4, true, false, 5, List.of()));
+            appends.add(new Append(1, 2, index, entries, 3, 4, true, false, 5, List.of(), null));
         }
         try (TestNode server = new TestNode();
                 TestNode client = new TestNode()) {

@@ -64,7 +64,8 @@ final class MessageCodecBenchmark {
                         true,
                         false,
                         0,
-                        List.of()),
+                        List.of(),
+                        null),
                 MessageSamples.createSamples(Ack.class).getFirst(),
                 new ReadIndexRequest(7, 3, 100_000),
                 new ReadIndexReply(7, 3, 100_000, sequence));

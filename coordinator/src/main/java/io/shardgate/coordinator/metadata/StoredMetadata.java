@@ -31,6 +31,7 @@ public record StoredMetadata(
         List<AppointmentsRecord> appointments,
         List<LostRangesRecord> lostRanges,
         List<PrimaryPinRecord> primaryPins,
+        ReceiptHoldRecord receiptHold,
         PoolsRecord pools,
         BackupSettings backup,
         @Nullable RestoreRecord restore,
@@ -45,6 +46,7 @@ public record StoredMetadata(
                     RestoreRecord.RestoredGroupRecord,
                     BackupRecord,
                     PoolsRecord,
+                    ReceiptHoldRecord,
                     CoordinatorNamesRecord,
                     ClusterRecord,
                     GroupRecord,
@@ -70,6 +72,7 @@ public record StoredMetadata(
     public static StoredMetadata decodeEntries(Map<String, byte[]> contents) {
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
         PoolsRecord pools = PoolsRecord.EMPTY;
+        ReceiptHoldRecord receiptHold = ReceiptHoldRecord.NONE;
         BackupSettings backup = BackupSettings.NONE;
         RestoreRecord restore = null;
         List<RestoreRecord.RestoredGroupRecord> restoredGroups = new ArrayList<>();
@@ -90,6 +93,7 @@ public record StoredMetadata(
                 case BackupRecord entry -> backup = entry.settings();
                 case RestoreRecord entry -> restore = entry;
                 case RestoreRecord.RestoredGroupRecord entry -> restoredGroups.add(entry);
+                case ReceiptHoldRecord entry -> receiptHold = entry;
                 case PoolsRecord entry -> pools = entry;
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
@@ -115,6 +119,7 @@ public record StoredMetadata(
                 appointments,
                 lostRanges,
                 primaryPins,
+                receiptHold,
                 pools,
                 backup,
                 restore,

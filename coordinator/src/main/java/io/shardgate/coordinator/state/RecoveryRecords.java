@@ -3,6 +3,7 @@ package io.shardgate.coordinator.state;
 import io.shardgate.coordinator.metadata.LostRangesRecord;
 import io.shardgate.coordinator.metadata.LostRangesRecord.KnownCopy;
 import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.coordinator.metadata.ReceiptHoldRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
@@ -17,16 +18,36 @@ public final class RecoveryRecords {
     private final Map<Integer, LostRangesRecord> recordsByShardId = new HashMap<>();
     private final MapPublisher publisher;
     private long minRecoveryTimeMillis = MapUpdate.NO_RECOVERY_TIME_MILLIS;
+    private ReceiptHoldRecord receiptHold;
 
     RecoveryRecords(MetadataWriter writer, MapPublisher publisher, StoredMetadata stored) {
         this.writer = writer;
         this.publisher = publisher;
+        this.receiptHold = stored.receiptHold();
         stored.lostRanges().forEach(this::putRecord);
     }
 
     /** Returns the {@code recoveryTimeMillis} of a new recovery. These times ascend in the whole cluster, whatever the clocks show. */
     public long computeRecoveryTimeMillis(long wallClockMillis) {
         return Math.max(wallClockMillis, minRecoveryTimeMillis);
+    }
+
+    /** Returns whether a forced recovery is known that the stored hold does not cover. */
+    public boolean hasRecoveryAfterReceiptHold() {
+        return receiptHold.minRecoveryTimeMillis() != minRecoveryTimeMillis;
+    }
+
+    public long getReceiptHoldMillis() {
+        return receiptHold.remainingMillis();
+    }
+
+    /** Stores the hold for all known recoveries. */
+    public void setReceiptHoldMillis(long remainingMillis) {
+        ReceiptHoldRecord changed = new ReceiptHoldRecord(minRecoveryTimeMillis, remainingMillis);
+        if (!changed.equals(receiptHold)) {
+            receiptHold = changed;
+            writer.putEntry(changed);
+        }
     }
 
     public void recordLostRanges(int shardId, List<SequenceRange> lostRanges) {

@@ -21,11 +21,17 @@ public final class GroupClock {
     private final Map<String, FollowerClock> clocksByFollowerId = new LinkedHashMap<>();
     private final String primaryId;
     private final StartTimeEstimator startTimeEstimator;
+    private final ClockHistoryTracker history;
     private @Nullable GroupTime cachedTime;
     private long cachedNanos;
 
     public GroupClock(
-            Environment environment, ProcessClock localClock, String primaryId, OutvotedClocks outvotedClocks) {
+            Environment environment,
+            ProcessClock localClock,
+            String primaryId,
+            OutvotedClocks outvotedClocks,
+            ClockHistoryTracker history) {
+        this.history = history;
         this.environment = environment;
         this.localClock = localClock;
         this.primaryId = primaryId;
@@ -76,6 +82,11 @@ public final class GroupClock {
         return cachedTime;
     }
 
+    /** Returns a time that observations across restarts have confirmed, or 0. It lags by the periods in which all members were down. */
+    public long getHistoryTimeMillis() {
+        return history.getHistory(environment.getNanoTime()).confirmedMillis();
+    }
+
     /** Returns how long ago the last result of {@link #getTime} was computed. */
     public long getTimeAgeMillis() {
         return Math.floorDiv(environment.getNanoTime(), 1_000_000) - Math.floorDiv(cachedNanos, 1_000_000);
@@ -96,6 +107,9 @@ public final class GroupClock {
                             follower.getKey(), reading.timeMillis(), Math.max(reading.timeMillis(), maxMillis)));
                 }
             }
+        }
+        if (readings.size() >= 2) {
+            history.recordObservation(GroupTime.computeMajorityMillis(readings), nowNanos);
         }
         return GroupTime.combineReadings(readings).withStartTime(startTimeEstimator.estimateStartTime(bounds));
     }

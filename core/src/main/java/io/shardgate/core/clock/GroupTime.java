@@ -55,12 +55,15 @@ public record GroupTime(
                 laterTimes[medianIndex],
                 sortTimes(readings, ClockReading::getEarlierMillis)[0],
                 laterTimes[laterTimes.length - 1],
-                confirmed.size() < 2
-                        ? 0
-                        : sortTimes(confirmed, ClockReading::getEarlierMillis)[confirmed.size() - 2]
-                                - ProcessClock.MAX_SLEWED_MILLIS,
+                confirmed.size() < 2 ? 0 : computeMajorityMillis(confirmed),
                 confirmedAgreeingCount >= 2,
                 readings.size());
+    }
+
+    /** Returns a time that two of the {@code readings}, which has at least two elements, have passed. */
+    static long computeMajorityMillis(List<ClockReading> readings) {
+        return sortTimes(readings, ClockReading::getEarlierMillis)[readings.size() - 2]
+                - ProcessClock.MAX_SLEWED_MILLIS;
     }
 
     GroupTime withStartTime(StartTimeEstimator.StartTime start) {

@@ -75,6 +75,10 @@ public final class ProcessClock {
         return wallOffsetMillis - offsetMillis;
     }
 
+    public long getConfirmationMillis() {
+        return confirmationMillis;
+    }
+
     public boolean isConfirmed() {
         return isConfirmed;
     }

@@ -67,6 +67,9 @@ public final class FormatLevels {
     /** The first level at which a restore point identifies its members' data directories. An earlier release would report none. */
     public static final int ARCHIVED_DIRECTORIES = 5;
 
+    /** The first level at which a storage node stores the history of its group's clocks. */
+    public static final int CLOCK_HISTORY = 5;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

@@ -2,6 +2,7 @@ package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.ClockError;
+import io.shardgate.core.topology.ClockHistory;
 import io.shardgate.core.topology.ClockReading;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
@@ -27,6 +28,7 @@ public sealed interface ReplicationMessage extends Message {
      * Follower to primary: starts a session, and describes the follower's log.
      *
      * @param membership lists {@code incarnation}, for a primary that cannot reach a coordinator
+     * @param clockHistory for a primary that has restarted
      */
     @Tag(11)
     record FollowRequest(
@@ -37,7 +39,8 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(5) long lastIndex,
             @Tag(7) long incarnation,
             @Tag(8) long diskId,
-            @Tag(9) Membership membership)
+            @Tag(9) Membership membership,
+            @Tag(960) @Nullable ClockHistory clockHistory)
             implements ReplicationMessage {}
 
     /**
@@ -62,6 +65,7 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param probeId a positive one asks for an immediate {@link Ack}. A negative one is a clock probe, which the next one echoes
      * @param clockErrors the outvoted clocks; only a clock probe has them
+     * @param clockHistory only a clock probe has it
      */
     @Tag(13)
     record Append(
@@ -74,7 +78,8 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(7) boolean isSyncFollower,
             @Tag(8) boolean isAsyncFollowerLagging,
             @Tag(9) long probeId,
-            @Tag(660) List<ClockError> clockErrors)
+            @Tag(660) List<ClockError> clockErrors,
+            @Tag(960) @Nullable ClockHistory clockHistory)
             implements ReplicationMessage {}
 
     /**

@@ -35,6 +35,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.message.TransferMessage.ChunkReply;
+import io.shardgate.core.topology.ClockHistory;
 import io.shardgate.core.topology.ClockReading;
 import java.util.ArrayList;
 import java.util.List;
@@ -244,6 +245,14 @@ final class RequestPathCodecs {
         writeBoolean(output, 7, append.isSyncFollower());
         writeBoolean(output, 8, append.isAsyncFollowerLagging());
         writeLong(output, 9, append.probeId());
+        ClockHistory history = append.clockHistory();
+        if (history != null) {
+            writeStart(output, 960);
+            writeLong(output, 1, history.observedMillis());
+            writeLong(output, 2, history.candidateMillis());
+            writeLong(output, 3, history.confirmedMillis());
+            writeEnd(output, 960);
+        }
         writeEnd(output, APPEND);
     }
 
@@ -252,19 +261,36 @@ final class RequestPathCodecs {
         long sessionId = readLong(input, 2);
         long firstIndex = readLong(input, 3);
         List<LogEntry> entries = readEntries(input, 4);
-        return entries == null
+        if (entries == null) {
+            return null;
+        }
+        long commitIndex = readLong(input, 5);
+        int roleVersion = readInt(input, 6);
+        boolean isSyncFollower = readBoolean(input, 7);
+        boolean isAsyncFollowerLagging = readBoolean(input, 8);
+        long probeId = readLong(input, 9);
+        // Unlike readStart, readStartTag accepts a key of two bytes.
+        int keyIndex = input.readerIndex();
+        ClockHistory history = null;
+        if (readStartTag(input) == 960) {
+            history = new ClockHistory(readLong(input, 1), readLong(input, 2), readLong(input, 3));
+        } else {
+            input.readerIndex(keyIndex);
+        }
+        return history != null && !readEnd(input, 960)
                 ? null
                 : new Append(
                         term,
                         sessionId,
                         firstIndex,
                         entries,
-                        readLong(input, 5),
-                        readInt(input, 6),
-                        readBoolean(input, 7),
-                        readBoolean(input, 8),
-                        readLong(input, 9),
-                        List.of());
+                        commitIndex,
+                        roleVersion,
+                        isSyncFollower,
+                        isAsyncFollowerLagging,
+                        probeId,
+                        List.of(),
+                        history);
     }
 
     /** A first pass counts the entries, so that the list is allocated once. */

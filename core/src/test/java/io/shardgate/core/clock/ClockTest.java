@@ -3,6 +3,7 @@ package io.shardgate.core.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.topology.ClockHistory;
 import io.shardgate.core.topology.ClockReading;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -115,8 +116,45 @@ class ClockTest {
         assertThat(group.getTime().timeMillis()).isEqualTo(START_MILLIS + elapsedMillis - DAY_MILLIS);
     }
 
+    @Test
+    void historyConfirmsOnlyTheMinimumOfAWholePeriod() {
+        ClockHistoryTracker tracker = new ClockHistoryTracker(10_000);
+
+        assertThat(observeTimes(tracker, 10, DAY_MILLIS)).isZero();
+        assertThat(observeTimes(tracker, 1, 0)).isEqualTo(START_MILLIS + elapsedMillis);
+        assertThat(observeTimes(tracker, 19, DAY_MILLIS)).isEqualTo(START_MILLIS + elapsedMillis);
+        assertThat(observeTimes(tracker, 1, DAY_MILLIS)).isEqualTo(START_MILLIS + elapsedMillis + DAY_MILLIS);
+        assertThat(observeTimes(tracker, 1, 0)).isEqualTo(START_MILLIS + elapsedMillis);
+    }
+
+    @Test
+    void historyCountsNoLongGapAndKeepsTheLongerCopy() {
+        ClockHistoryTracker tracker = new ClockHistoryTracker(10_000);
+        observeTimes(tracker, 1, 0);
+        elapsedMillis += DAY_MILLIS;
+        assertThat(observeTimes(tracker, 1, 0)).isZero();
+
+        tracker.mergeHistory(ClockHistory.EMPTY, environment.getNanoTime());
+
+        assertThat(observeTimes(tracker, 7, 0)).isEqualTo(START_MILLIS + elapsedMillis);
+    }
+
+    /** Observes once a second, and returns the confirmed time. */
+    private long observeTimes(ClockHistoryTracker tracker, int observationCount, long errorMillis) {
+        for (int index = 0; index < observationCount; index++) {
+            elapsedMillis += 1_000;
+            tracker.recordObservation(START_MILLIS + elapsedMillis + errorMillis, environment.getNanoTime());
+        }
+        return tracker.getHistory(environment.getNanoTime()).confirmedMillis();
+    }
+
     private GroupClock createGroupClock() {
-        return new GroupClock(environment, clock, "primary", new OutvotedClocks());
+        return new GroupClock(
+                environment,
+                clock,
+                "primary",
+                new OutvotedClocks(),
+                new ClockHistoryTracker(clock.getConfirmationMillis()));
     }
 
     private void recordReadings(GroupClock group, long lagMillis) {

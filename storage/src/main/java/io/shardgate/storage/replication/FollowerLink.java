@@ -323,6 +323,7 @@ final class FollowerLink {
                 snapshotContent,
                 primary.getExcludedPositionAt(matchIndex));
         sessionDiskId = request.diskId();
+        context.clockHistory().mergeHistory(request.clockHistory(), context.getNanoTime());
         nextIndex = matchIndex + 1;
         retainedIndex = nextIndex;
         sentCommitIndex = 0;
@@ -387,7 +388,8 @@ final class FollowerLink {
                 route.syncFollower().nodeId().equals(member.nodeId()),
                 sentAsyncFollowerLagging,
                 probeId,
-                probeId < 0 ? context.outvotedClocks().getErrors() : List.of()));
+                probeId < 0 ? context.outvotedClocks().getErrors() : List.of(),
+                probeId < 0 ? context.clockHistory().getHistory(context.getNanoTime()) : null));
         if (!entries.isEmpty()) {
             recordSentEntries(entries);
         }

@@ -213,6 +213,7 @@ final class FollowerSession {
         primary.updateRoles(append);
         if (append.probeId() < 0) {
             context.outvotedClocks().setErrors(append.clockErrors());
+            context.clockHistory().mergeHistory(append.clockHistory(), context.getNanoTime());
         }
         if (state != State.STREAMING) {
             return;
@@ -303,7 +304,8 @@ final class FollowerSession {
                 log.getLastIndex(),
                 member.getIncarnation(),
                 member.getDiskId(),
-                member.getStoredMembership()));
+                member.getStoredMembership(),
+                context.clockHistory().getHistory(context.getNanoTime())));
     }
 
     private boolean replacesCommittedEntry(GroupSnapshot snapshot) {

@@ -97,7 +97,11 @@ public final class Primary implements Role {
         this.listener = listener;
         this.metrics = metrics;
         this.groupClock = new GroupClock(
-                context.environment(), context.clock(), context.settings().nodeId(), context.outvotedClocks());
+                context.environment(),
+                context.clock(),
+                context.settings().nodeId(),
+                context.outvotedClocks(),
+                context.clockHistory());
         this.term = appointment.term();
         this.appointment = appointment;
         this.excludedNodeId = appointment.excludedNodeId();

@@ -49,11 +49,16 @@ final class RequestIdClock {
                 expiryClock.hasStartTime());
     }
 
-    /** Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. */
+    /**
+     * Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. The history of the clocks
+     * has gaps, which may hide a correction between two errors, so it counts only beside a router's clock.
+     */
     long getDiscardTimeMillis() {
         long confirmedMillis = groupClock.getTime().confirmedMillis();
         return lastRouterMillis == 0
                 ? confirmedMillis
-                : Math.min(confirmedMillis, lastRouterMillis + groupClock.getUptimeMillis() - lastWriteUptimeMillis);
+                : Math.min(
+                        Math.max(confirmedMillis, groupClock.getHistoryTimeMillis()),
+                        lastRouterMillis + groupClock.getUptimeMillis() - lastWriteUptimeMillis);
     }
 }
