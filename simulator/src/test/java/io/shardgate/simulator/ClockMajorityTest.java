@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ShardWrite;
@@ -14,6 +16,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +78,30 @@ class ClockMajorityTest {
 
         assertThat(acquireLock()).isBetween(startMillis - ROUNDING_MILLIS, startMillis + 20);
         delay.endFault();
+    }
+
+    /** The former primary stays down. With a backlog, the appends after the first 500 ms arrive another 300 ms later. */
+    @ParameterizedTest
+    @CsvSource({"900,false", "5900,false", "900,true", "5900,true"})
+    void delayedFirstProbeOfATermDoesNotExtendADeadline(long delayMillis, boolean hasBacklog) {
+        Predicate<Envelope> isAppend =
+                Scenario.hasSender(scenario.getSyncFollower(0)).and(Scenario.hasType(Append.class));
+        List<Envelope> appends = scenario.recordMessages(isAppend);
+        AtomicBoolean isBacklogGrowing = new AtomicBoolean();
+        Fault backlog = scenario.network.holdMessages(isAppend.and(_ -> isBacklogGrowing.get()));
+        Fault delay = scenario.network.holdMessages(isAppend);
+        scenario.getPrimary(0).killProcess();
+        while (appends.isEmpty()) {
+            scenario.runForMillis(1);
+        }
+        scenario.runForMillis(500);
+        isBacklogGrowing.set(hasBacklog);
+        scenario.runForMillis(delayMillis - 500);
+        delay.endFault();
+        scenario.runForMillis(20);
+        scenario.context.scheduler().scheduleAction(300 * Durations.MILLISECOND, backlog::endFault);
+
+        assertLockStartsDuringItsWrite();
     }
 
     /** The probes of fresh reads must displace neither a clock probe nor its echo. */

@@ -1,5 +1,6 @@
 package io.shardgate.core.clock;
 
+import static io.shardgate.core.clock.StartTimeEstimator.MAX_SKEW_MILLIS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -38,6 +39,10 @@ final class FollowerClock {
     /** An upper bound of the follower's clock minus monotonic time. */
     private long maxOffsetMillis = Long.MIN_VALUE;
 
+    /** The bound may include a stall of its probe, which no later probe has ruled out. */
+    private boolean isBoundProvisional;
+
+    private long provisionalSinceNanos;
     private long lastProbeNanos;
     private long behindNanos;
     private long lastArrivalNanos;
@@ -60,15 +65,29 @@ final class FollowerClock {
 
     /**
      * The follower took {@code reading} after {@code probeNanos}, however long either message was delayed. An earlier, tighter bound stays
-     * unless the clock has passed it, so a delayed probe extends no deadline.
+     * unless the clock has passed it, so a delayed probe extends no deadline. A new bound from a long round trip is provisional, until a probe
+     * that is sent after its arrival does not tighten it.
      */
     void recordProbeReply(ClockReading reading, long probeNanos, long nowNanos) {
         long probedOffsetMillis = reading.timeMillis() - NANOSECONDS.toMillis(probeNanos);
         long formerOffsetMillis =
                 maxOffsetMillis + Math.ceilDiv(Math.max(0, probeNanos - lastProbeNanos), NANOS_PER_DRIFT_MILLI);
         boolean isFormerValid = formerOffsetMillis >= new Arrival(reading, nowNanos).getOffsetMillis();
+        if (nowNanos - probeNanos <= MILLISECONDS.toNanos(MAX_SKEW_MILLIS)) {
+            isBoundProvisional = false;
+        } else if (!isFormerValid
+                || (isBoundProvisional && probedOffsetMillis + MAX_SKEW_MILLIS < formerOffsetMillis)) {
+            isBoundProvisional = true;
+            provisionalSinceNanos = nowNanos;
+        } else if (probeNanos - provisionalSinceNanos >= 0) {
+            isBoundProvisional = false;
+        }
         maxOffsetMillis = isFormerValid ? Math.min(formerOffsetMillis, probedOffsetMillis) : probedOffsetMillis;
         lastProbeNanos = probeNanos;
+    }
+
+    boolean isBoundProvisional() {
+        return isBoundProvisional;
     }
 
     /** Returns an upper bound of the clock, or {@code Long.MIN_VALUE} before the first reply to a probe. */

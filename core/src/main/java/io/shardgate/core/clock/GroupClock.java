@@ -3,6 +3,7 @@ package io.shardgate.core.clock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.clock.StartTimeEstimator.ClockBounds;
+import io.shardgate.core.clock.StartTimeEstimator.StartTime;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.ClockReading;
 import java.util.ArrayList;
@@ -67,6 +68,12 @@ public final class GroupClock {
         getTime();
     }
 
+    /** Returns whether relative deadlines may be waiting for another probe of the follower's clock. */
+    public boolean needsProbe(String followerId) {
+        FollowerClock clock = clocksByFollowerId.get(followerId);
+        return clock != null && clock.isBoundProvisional();
+    }
+
     /** Returns the monotonic time since the primary's process started. */
     public long getUptimeMillis() {
         return localClock.getUptimeMillis();
@@ -97,12 +104,14 @@ public final class GroupClock {
         List<ClockReading> readings = new ArrayList<>(List.of(localReading));
         List<ClockBounds> bounds = new ArrayList<>(
                 List.of(new ClockBounds(primaryId, localReading.timeMillis(), localReading.timeMillis())));
+        boolean hasFinalBound = false;
         for (Map.Entry<String, FollowerClock> follower : clocksByFollowerId.entrySet()) {
             ClockReading reading = follower.getValue().findReading(nowNanos);
             if (reading != null) {
                 readings.add(reading);
                 long maxMillis = follower.getValue().computeMaxMillis(nowNanos);
                 if (maxMillis != Long.MIN_VALUE) {
+                    hasFinalBound |= !follower.getValue().isBoundProvisional();
                     bounds.add(new ClockBounds(
                             follower.getKey(), reading.timeMillis(), Math.max(reading.timeMillis(), maxMillis)));
                 }
@@ -111,6 +120,8 @@ public final class GroupClock {
         if (readings.size() >= 2) {
             history.recordObservation(GroupTime.computeMajorityMillis(readings), nowNanos);
         }
-        return GroupTime.combineReadings(readings).withStartTime(startTimeEstimator.estimateStartTime(bounds));
+        StartTime start = startTimeEstimator.estimateStartTime(bounds);
+        return GroupTime.combineReadings(readings)
+                .withStartTime(hasFinalBound ? start : new StartTime(0, start.writeTimeMillis()));
     }
 }

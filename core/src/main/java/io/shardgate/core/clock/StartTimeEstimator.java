@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class StartTimeEstimator {
     /** Two clocks within this difference show the same time. */
-    private static final long MAX_SKEW_MILLIS = 100;
+    static final long MAX_SKEW_MILLIS = 100;
 
     /** The bounds of a member's clock. Those of a follower differ by the round trip to it. */
     record ClockBounds(String nodeId, long minMillis, long maxMillis) {

@@ -343,6 +343,9 @@ final class FollowerLink {
         primary.getGroupClock().recordReading(member.nodeId(), ack.clock());
         if (ack.probeId() < 0) {
             primary.getGroupClock().recordProbeReply(member.nodeId(), ack.clock(), startNanos - 1 - ack.probeId());
+            if (primary.getGroupClock().needsProbe(member.nodeId())) {
+                nextClockProbeNanos = context.getNanoTime();
+            }
         }
         window.recordAck(durableIndex, context.getNanoTime());
     }
