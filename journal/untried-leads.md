@@ -10,7 +10,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Backup | A feed that resumes after a reused point number may repeat a copy's `lost` event, and then omit the valid writes with those sequences. |
 | Disks | `revokeUnreportedJoin` may let an outdated disk ID outrank a later replacement. |
 | Router | `DataCommands.lacksFloor` may not be inherited when a connection changes event loops. `StoredReplies` keeps a large reply without credit during `TXNVOTES`. |
-| Expiry | A delayed first probe of the clocks, with one member down, may lengthen relative deadlines. |
 | TLS | `CertificatePath.sortChain` drops a second, cross-signed intermediate certificate. |
 | Tests | Random seeds do not kill the mutant `TokenReadBesideDescendant`. Two ported regression tests allow 15.6 s and 18 s for an error, where their originals allowed 6 s and 10 s, and a third needs `group recover`. |
 | Tests | Under other schedules, `LoadSplitTest`, `snapshotKeepsTheDisputedStore` and `ArchiveRestoreTest` each failed once (seen, not traced). `OperatorRecoveryTest` excuses one `BADTOKEN` of a participant, which is a known issue. |

@@ -122,6 +122,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [One fast clock misdated writes and extended locks, and a network delay shortened them](later-of-two-clocks-misdates-writes.md)
 - [After a failover, one fast clock extended every lock](late-deadlines-after-failover.md)
 - [A primary that was slightly behind set early deadlines](early-deadline-of-a-slow-primary.md)
+- [A stalled first probe of a clock extended deadlines](stalled-clock-probe-extends-deadlines.md)
 - [Without a majority of clocks, the coordinator misdated restore points](points-without-a-clock-majority.md)
 - [A follower with a slow clock returned expired keys](slow-follower-returns-expired-key.md)
 - [A long write beside other players' writes](long-write-beside-other-writes.md)
@@ -429,7 +430,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
 - [`NOSPACE` outlasted deletions, and the stores grew](deletions-free-no-space.md)
-- [The soak fails on growing descriptors (open)](soak-keeps-request-records.md)
+- [Request records and receipts accumulated under frequent restarts](soak-keeps-request-records.md)
 - [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
 - [Erased stored replies stayed in the files](erased-replies-in-files.md)
 - [An idle group kept erased values in `log/last-blocks`](erased-values-in-last-blocks.md)

@@ -43,10 +43,10 @@ public final class RecoveryRecords {
 
     /** Stores the hold for all known recoveries. */
     public void setReceiptHoldMillis(long remainingMillis) {
-        ReceiptHoldRecord changed = new ReceiptHoldRecord(minRecoveryTimeMillis, remainingMillis);
-        if (!changed.equals(receiptHold)) {
-            receiptHold = changed;
-            writer.putEntry(changed);
+        ReceiptHoldRecord newHold = new ReceiptHoldRecord(minRecoveryTimeMillis, remainingMillis);
+        if (!newHold.equals(receiptHold)) {
+            receiptHold = newHold;
+            writer.putEntry(newHold);
         }
     }
 
