@@ -13,6 +13,9 @@ After an error, a read deletes half as many keys, and gets the error of a single
 **A second fix.** That allowance was never renewed, although a deletion returns its space once the log and the store are compacted. It now is, when the primary and a follower that has committed the whole log
 each have about as much space as when the group became full. The primary's own space would not do, because a follower's volume may be the one that another program fills. The cost is one skippable field in `StoreReport`.
 
+**A third fix.** The test of that renewal failed in 3 of 16 seeds. A primary that became full after its followers compared its space with what it had before, and never regained that. The comparison now starts when both the member
+and its group are full, and a member that is not full always counts. All of 40 seeds then passed.
+
 **Remaining.** If that space does not return, a read still gets `NOSPACE` once the allowance is used. A shard with one intact copy deletes nothing, because that would outdate the copy of an absent member.
 
 Hiding the key without an entry was rejected. Take two runs in which no member can write, and a read meets an expired key. In one, nothing else happens. In the other, all members then restart with clocks before the deadline.

@@ -31,6 +31,8 @@ every 30 s until its own clock is confirmed. A delayed or stored copy only lags,
 **Fix for receipts.** The metadata has the remaining hold and the recovery that it belongs to (`ReceiptHoldRecord`). The groups report their recoveries, so after old or lost metadata the hold begins again. A cluster without a recovery has no hold.
 A new coordinator sends its first expiry once every group is healthy, for receipts that are another five minutes older.
 
+**Result.** One run of the unchanged soak, for 30 minutes at 6,000 operations/s on four shared cores, passed with 30 kills and 52 pauses. The descriptors of the two sampled members fell from 386 and 420 to 313 and 310 in the eleventh minute.
+
 **Cost.** A state file, a metadata record, and two optional fields that 0.3.0 skips. After a recovery, one metadata write every 5 s for 30 minutes. Each election can cause one compaction of each shard's receipts.
 The history makes no progress if no member ever lasts 30 s.
 

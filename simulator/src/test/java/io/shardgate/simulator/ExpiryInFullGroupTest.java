@@ -31,6 +31,19 @@ class ExpiryInFullGroupTest {
     }
 
     @Test
+    void everyExpiredKeyIsAbsentIfThePrimaryBecomesFullAfterItsFollowers() {
+        long freeBytes = fillGroup();
+        FullVolumes.keepFreeBytes(scenario, 2 * freeBytes, 2_000);
+        List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
+        FullVolumes.keepFreeBytes(scenario, followers, freeBytes, 2_000);
+        FullVolumes.keepFreeBytes(scenario, freeBytes, 2_000);
+
+        scenario.runForMillis(90_000);
+
+        assertEveryKeyIsAbsent();
+    }
+
+    @Test
     @ExpectedFailure("NOSPACE")
     void everyExpiredKeyIsAbsentIfAnotherProgramTakesItsSpace() {
         expireKeysInFullGroup();

@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.cluster.StorageHost;
+import java.util.List;
 
 /** Another program on the volumes of group 0. */
 final class FullVolumes {
@@ -26,8 +27,12 @@ final class FullVolumes {
 
     /** Takes the space that the members free during {@code durationMillis}. */
     static void keepFreeBytes(Scenario scenario, long freeBytes, int durationMillis) {
+        keepFreeBytes(scenario, scenario.cluster.getGroupHosts(0), freeBytes, durationMillis);
+    }
+
+    static void keepFreeBytes(Scenario scenario, List<StorageHost> hosts, long freeBytes, int durationMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
-            for (StorageHost host : scenario.cluster.getGroupHosts(0)) {
+            for (StorageHost host : hosts) {
                 host.setVolumeBytes(VOLUME_BYTES);
                 host.setForeignBytes(VOLUME_BYTES - freeBytes - host.getImage().getUsedBytes());
             }

@@ -90,7 +90,7 @@ public final class SpaceGuard {
     private long appendBudgetBytes = Long.MAX_VALUE;
     private long bytesAppendedWhileFull;
 
-    /** The value of {@link #appendBudgetBytes} when the group's level last changed. */
+    /** The value of {@link #appendBudgetBytes} when the level of the group or of this member last changed. */
     private long initialBudgetBytes = Long.MAX_VALUE;
 
     private long blockedCopyBytes;
@@ -131,12 +131,13 @@ public final class SpaceGuard {
         return canAppendWrites && byteCount <= disk.getVolumeSpace().getMinAvailableBytes() / (isSweep ? 32 : 16);
     }
 
-    /** Returns whether the group is full, and the entries since then have returned nearly all space that they took from this member. */
+    /** Returns whether the group is full, and this member is not, or has regained nearly all space that it has lost since both were. */
     public boolean hasRegainedSpace() {
         return groupLevel == SpaceLevel.FULL
                 && canAppendWrites
-                && initialBudgetBytes - appendBudgetBytes
-                        <= disk.getVolumeSpace().getMinAvailableBytes() / 32;
+                && (level != SpaceLevel.FULL
+                        || initialBudgetBytes - appendBudgetBytes
+                                <= disk.getVolumeSpace().getMinAvailableBytes() / 32);
     }
 
     /** Requires a peer that has committed the whole log, and for which {@link #hasRegainedSpace} holds. */
@@ -182,6 +183,7 @@ public final class SpaceGuard {
         if (newLevel != level) {
             LOGGER.warn("Disk space is now {}: {}, minFreeBytes={}", newLevel, space, space.getMinFreeBytes());
             level = newLevel;
+            initialBudgetBytes = appendBudgetBytes;
             updateGroupLevel();
             levelChangeNanos = environment.getNanoTime();
         }
