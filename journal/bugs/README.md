@@ -4,9 +4,10 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Sessions and request IDs
 
-- [A lookup by a library of 0.3.0 hides a trade's lost part (open)](earlier-library-lookup-hides-lost-part.md)
-- [`TOKENMERGE` drops an entry for a library of 0.3.0 (open)](merge-drops-entry-of-earlier-library.md)
-- [A stored reply from a cut-off router hides a lost part (open)](stale-router-hides-lost-part.md)
+- [A lookup by a library of 0.3.0 hid a trade's lost part](earlier-library-lookup-hides-lost-part.md)
+- [`TOKENMERGE` dropped an entry for a library of 0.3.0](merge-drops-entry-of-earlier-library.md)
+- [A stored reply from a cut-off router hid a lost part](stale-router-hides-lost-part.md)
+- [An eviction hid a forced recovery from below format level 4](recovery-without-a-time.md)
 - [A client without `TRANSACTIONS` missed its own trade](call-without-transactions-misses-trade.md)
 - [A cancellation on a deposed primary moved a session back in time](cancellation-rewinds-session.md)
 - [Folding as the protocol page said corrupted an entry](documented-fold-corrupts-entry.md)
@@ -471,6 +472,10 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`status` said `ready` while a group could not commit](ready-without-quorum.md)
 - [A new cluster secret locked the coordinators out of an existing ZooKeeper](secret-change-with-external-zookeeper.md)
 - [A router accepted a wrong password under an uninstalled locale](secret-variable-locale.md)
+- [`--allow-temporary-fence` excused a promoted replica](temporary-fence-excused-promotion.md)
+- [`changes` ran out of heap on one write within the limits](feed-exhausted-its-heap-on-one-write.md)
+- [A resumed feed omitted a write that expired after its start](resumed-feed-omitted-expired-write.md)
+- [`--tag` selected another player under an uninstalled locale](tag-under-missing-locale.md)
 - [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)
 - [One host's scrapes delayed `/ready`](shared-scrapes.md)
 - [A cluster with Ed25519 or P-521 keys never served](tls-key-types.md)
