@@ -21,9 +21,11 @@ public final class SavedClockHistory {
     public SavedClockHistory(NodeContext context, GroupState state) {
         this.context = context;
         this.state = state;
-        ClockHistory saved = context.readOptionalStateFile(FILE_NAME, CODEC, ClockHistory.EMPTY);
-        savedObservedMillis = saved.observedMillis();
-        context.clockHistory().mergeHistory(saved, context.getNanoTime());
+        if (state.getFormatLevel() >= FormatLevels.CLOCK_HISTORY) {
+            ClockHistory saved = context.readOptionalStateFile(FILE_NAME, CODEC, ClockHistory.EMPTY);
+            savedObservedMillis = saved.observedMillis();
+            context.clockHistory().mergeHistory(saved, context.getNanoTime());
+        }
     }
 
     /** A process that has run for a whole confirmation period stops saving, so an idle node writes nothing. */
