@@ -12,7 +12,7 @@ Independent model testers and fixers noted these from reading the code. None has
 | Router | `DataCommands.lacksFloor` may not be inherited when a connection changes event loops. `StoredReplies` keeps a large reply without credit during `TXNVOTES`. |
 | TLS | `CertificatePath.sortChain` drops a second, cross-signed intermediate certificate. |
 | Tests | Random seeds do not kill the mutant `TokenReadBesideDescendant`. Two ported regression tests allow 15.6 s and 18 s for an error, where their originals allowed 6 s and 10 s, and a third needs `group recover`. |
-| Tests | Under other schedules, `LoadSplitTest`, `snapshotKeepsTheDisputedStore` and `ArchiveRestoreTest` each failed once (seen, not traced). `OperatorRecoveryTest` excuses one `BADTOKEN` of a participant, which is a known issue. |
+| Tests | Under other schedules, `LoadSplitTest` and `snapshotKeepsTheDisputedStore` each failed once (seen, not traced). In 1 of 25 seeds, a scrub outvotes the copy during `DamageScenario.repairFromAlteredStore`, which `DisputeResolutionTest` does not expect. `OperatorRecoveryTest` excuses one `BADTOKEN` of a participant, which is a known issue. |
 
 These arguments that no fix exists await an independent attempt to refute them:
 [a primary that an operator replaces while the coordinators run elsewhere](bugs/coordinator-returns-to-former-directory.md), [a zone's crash below level 5](bugs/zone-crash-begins-an-epoch.md),

@@ -496,6 +496,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 ## Tests
 
 - [The test of a broken invariant raced an appointment](broken-invariant-test-raced-an-appointment.md)
+- [A test of restores could draw faults that need an operator](restore-test-drew-a-documented-wait.md)
 - [The batcher's test timed out on a busy machine](batcher-test-timeout.md)
 - [The convergence check trusted the reported mismatches](convergence-of-disputed-stores.md)
 - [A router test timed out on a slow host](fake-node-without-route-replies.md)

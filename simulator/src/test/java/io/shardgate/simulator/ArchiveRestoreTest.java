@@ -4,6 +4,7 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.BackupMessage.CutRequest;
@@ -149,14 +150,22 @@ class ArchiveRestoreTest {
         int diskLossStep = seed % 2 == 0 ? random.nextInt(20) : -1;
         List<Host> restartedHosts = new ArrayList<>(target.cluster.getHosts());
         restartedHosts.removeAll(diskLossStep < 0 ? List.of() : target.cluster.getGroupHosts(1));
+        boolean isPrimaryLost = false;
+        long epochIdAtLoss = 0;
         for (int step = 0; step < 20; step++) {
             target.runForMillis(random.nextInt(600));
             if (step == diskLossStep) {
-                random.chooseElement(target.cluster.getGroupHosts(1)).replaceImage(new DiskImage());
+                StorageHost host = random.chooseElement(target.cluster.getGroupHosts(1));
+                isPrimaryLost = host.equals(target.cluster.findPrimary(1));
+                epochIdAtLoss = target.cluster.getMetadata().getEpochId();
+                host.replaceImage(new DiskImage());
             } else {
                 random.chooseElement(restartedHosts).cutPower();
             }
             target.cluster.getHosts().forEach(Host::startProcess);
+        }
+        if (isPrimaryLost) {
+            resumeGroupIfBlockedByNewEpoch(epochIdAtLoss);
         }
         target.cluster.runCommand(command, AdminResult.Done.class);
         assertRestored("checkpointed", "logged");
@@ -269,6 +278,15 @@ class ArchiveRestoreTest {
                 .contains("unfinished 'backup restore'");
         target.cluster.runCommand(
                 AdminCommand.RestoreCluster.createCommand(2, finished, List.of(0)), AdminResult.Restored.class);
+    }
+
+    /** Power losses of two coordinators begin a metadata epoch, which a group without its primary's disk cannot confirm. See docs/promises.md. */
+    private void resumeGroupIfBlockedByNewEpoch(long formerEpochId) {
+        target.runForMillis(10_000);
+        if (target.cluster.getMetadata().getEpochId() != formerEpochId
+                && target.fetchGroup(1).problem().contains("group resume")) {
+            target.cluster.runCommand(new ResumeGroups(List.of(1)), AdminResult.Done.class);
+        }
     }
 
     private void startTarget(long seed, int groupCount) {
