@@ -34,6 +34,7 @@ public record StoredMetadata(
         ReceiptHoldRecord receiptHold,
         PoolsRecord pools,
         BackupSettings backup,
+        long lastPointNumber,
         @Nullable RestoreRecord restore,
         List<RestoreRecord.RestoredGroupRecord> restoredGroups) {
     private static final byte FORMAT_VERSION = 2;
@@ -73,7 +74,7 @@ public record StoredMetadata(
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
         PoolsRecord pools = PoolsRecord.EMPTY;
         ReceiptHoldRecord receiptHold = ReceiptHoldRecord.NONE;
-        BackupSettings backup = BackupSettings.NONE;
+        BackupRecord backup = new BackupRecord(BackupSettings.NONE, 0);
         RestoreRecord restore = null;
         List<RestoreRecord.RestoredGroupRecord> restoredGroups = new ArrayList<>();
         List<GroupRecord> groups = new ArrayList<>();
@@ -90,7 +91,7 @@ public record StoredMetadata(
             switch (decodeEntry(pair.getKey(), pair.getValue())) {
                 case FormatRecord _ -> {}
                 case CoordinatorNamesRecord entry -> coordinatorNames = entry.names();
-                case BackupRecord entry -> backup = entry.settings();
+                case BackupRecord entry -> backup = entry;
                 case RestoreRecord entry -> restore = entry;
                 case RestoreRecord.RestoredGroupRecord entry -> restoredGroups.add(entry);
                 case ReceiptHoldRecord entry -> receiptHold = entry;
@@ -121,7 +122,8 @@ public record StoredMetadata(
                 primaryPins,
                 receiptHold,
                 pools,
-                backup,
+                backup.settings(),
+                backup.lastPointNumber(),
                 restore,
                 restoredGroups);
     }

@@ -137,24 +137,12 @@ final class ReplyReservation {
                 : source.getDefaultReplyBytes();
     }
 
-    /** Takes {@code byteCount} from the credit that is reserved for the groups that answer. */
-    private boolean takeFromReserve(RequestCredit source, long byteCount) {
-        CreditAccount account = source.getAccount();
-        return !account.hasCredit(byteCount)
-                && source.getPriority() == Priority.REQUIRED
-                && account.getPool().isReserveOpen(groupId)
-                && account.ensureReserveCredit(byteCount)
-                && account.reserveBytes(byteCount, Priority.RESERVE);
-    }
-
     private boolean growReservation(RequestCredit source, int replyBytes, boolean isArriving) {
         // An ordered reply is copied when it is combined with others, split, or converted to RESP2.
         long copyCount = request.isOrdered && replyBytes >= AdmissionLimits.BULK_BYTES ? 2 : 1;
         long coveredBytes = replyBytes + (isArriving ? 0L : MAX_ENVELOPE_BYTES);
         long missingBytes = Math.max(MIN_RESERVED_BYTES, copyCount * coveredBytes) - reservedBytes;
-        if (missingBytes > 0
-                && !takeFromReserve(source, missingBytes)
-                && !source.reserveBytes(missingBytes, isArriving)) {
+        if (missingBytes > 0 && !source.reserveForGroup(missingBytes, groupId, isArriving)) {
             return false;
         }
         reservedBytes += Math.max(0, missingBytes);
