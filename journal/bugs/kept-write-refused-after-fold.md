@@ -12,10 +12,11 @@ varint byte: earlier routers and libraries read the stricter kind, and no format
 
 The simulator's `KeptTokenIsAccepted` has lost its exemption.
 
-**Cost.** One byte for each such entry. An error on one returns a token. A session that has only *read* one half of another session's trade is no longer refused where the other half was lost; that had held only if it
-had an entry there.
+**Cost.** One byte for each such entry. An error on one returns a token.
 
-**Open.** A participant's entry stays open-ended until the session's next use of that shard, and so does one that [spans a failover](merge-with-later-token-hides-lost-write.md). An exact entry at the vote would accept a session
+**Open.** A session that has only *read* one half of another session's trade is no longer refused where the other half was lost. Release 0.3.0 refused it if it had an entry there. `TradeRecoveryTest` has the expected failure.
+
+A participant's entry stays open-ended until the session's next use of that shard, and so does one that [spans a failover](merge-with-later-token-hides-lost-write.md). An exact entry at the vote would accept a session
 whose intent survived while its decision was lost. Telling those apart needs the intents that were open at the recovery in each lost range.
 
 Three further designs were examined, and not built:

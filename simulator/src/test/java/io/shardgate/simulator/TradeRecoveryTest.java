@@ -10,6 +10,7 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,28 @@ class TradeRecoveryTest extends RecoveryFixture {
                 .isFalse();
         assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
         assertThat(readCounter("NEW").getElement(1).isNull()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("the read of the lost half")
+    void sessionThatHasReadOneHalfIsRefusedWhereTheOtherWasLost() {
+        String firstToken = incrementCounter();
+        scenario.runForMillis(1_000);
+        String token = loseWrite(() -> readHomeOfAnotherSessionsTrade(firstToken));
+
+        assertThat(readCounter(token))
+                .as("the read of the lost half")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
+    @Test
+    @ExpectedFailure("the read of the lost half")
+    void sessionThatHasReadOneHalfIsRefusedOnAShardWithoutAnEntry() {
+        String token = loseWrite(() -> readHomeOfAnotherSessionsTrade("NEW"));
+
+        assertThat(readCounter(token))
+                .as("the read of the lost half")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
     @Test
@@ -311,6 +334,15 @@ class TradeRecoveryTest extends RecoveryFixture {
         assertThat(FoldedSequences.isFolded(getSequence(read.getElement(0).getText())))
                 .as("the entry after a fresh read is folded")
                 .isFalse();
+    }
+
+    /** Returns the token that follows {@code token} after the read. */
+    private String readHomeOfAnotherSessionsTrade(String token) {
+        runTrade("NEW", key);
+        scenario.runForMillis(2_000);
+        Reply read = scenario.runCommand("SESSION", token, "GET", otherKey);
+        assertThat(read.getElement(1)).hasToString("1");
+        return read.getElement(0).getText();
     }
 
     private void loseParticipantPart() {

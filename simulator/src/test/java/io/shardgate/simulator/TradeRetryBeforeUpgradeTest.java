@@ -92,6 +92,27 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
                 .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
+    /** A library of 0.3.0 ignores the pushed entry of a shard for which it has one, and folds its own. */
+    @Test
+    @ExpectedFailure("the read of a lost part after GETREPLY")
+    void lostPartIsRefusedAfterGetReplyWithAnExistingEntry() {
+        loseWrite(() -> runForToken(trade));
+        Reply firstRead = runCall(EARLIER_HANDSHAKE, "-1 0  GET " + key);
+        assertThat(firstRead.getElement(2).isNull()).as("the part is lost").isTrue();
+
+        Reply lookup = runCall(EARLIER_HANDSHAKE, "-1 1  GETREPLY " + homeKey + " trade")
+                .getElement(2);
+        if (lookup.hasErrorPrefix("BADTOKEN")) {
+            return;
+        }
+
+        assertThat(lookup.toString()).contains("[1, [OK, OK]]");
+        long entry = FoldedSequences.foldSequence(getNewEntry(firstRead));
+        assertThat(runCall(EARLIER_HANDSHAKE, entry + " 1  GET " + key).getElement(2))
+                .as("the read of a lost part after GETREPLY")
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
     @Test
     void tokenOfTheLookupOfAnotherWriteStaysValid() {
         runForToken(trade);
