@@ -66,7 +66,8 @@ public final class FeedConsumer implements HistoryReader.Listener {
         try {
             openReader(names).readNewPoints();
         } catch (IOException | UncheckedIOException e) {
-            if (!store.hasOutageBegun() && oldestUsedNumber >= names.getFirst().number()) {
+            if (!store.hasOutageBegun()
+                    && oldestUsedNumber >= Math.max(names.getFirst().number(), archive.readFirstKeptNumber())) {
                 throw new InvariantViolation("ReadableFeed", String.valueOf(e.getMessage()), e);
             }
             // The command ends if it takes an outage or the expiry of its points for damage.
