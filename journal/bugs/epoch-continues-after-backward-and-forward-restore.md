@@ -19,5 +19,6 @@ The step is therefore omitted beside a candidate of an earlier release, which co
 It is also omitted on empty metadata, so that a new cluster's first coordinator is elected alone. There the first heartbeat of an upgraded group raises the level, which needs the witnesses, before any member is admitted.
 
 **Cost.** Below level 5, an election that starts an epoch makes two more writes. With `--zookeeper`, it needs two of three coordinators, as at level 5. If the candidates of 0.3.0 appear only after its read, it repeats after 10 s.
+On lost metadata, the last coordinator that does not support the members' level keeps running, unelected, instead of exiting.
 
 **Tests.** `EpochBeforeUpgradeTest.coordinatorThatRunsAloneOnMetadataFromBeforeTheUpgradeDoesNotAct`, and `ExternalEnsembleEpochTest.electionOnMetadataFromBeforeTheUpgradeWaitsForASecondCoordinator` on a real ZooKeeper.

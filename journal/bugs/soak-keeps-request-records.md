@@ -34,6 +34,7 @@ A new coordinator sends its first expiry once every group is healthy, for receip
 **Result.** One run of the unchanged soak, for 30 minutes at 6,000 operations/s on four shared cores, passed with 30 kills and 52 pauses. The descriptors of the two sampled members fell from 386 and 420 to 313 and 310 in the eleventh minute.
 
 **Cost.** A state file, a metadata record, and two optional fields that 0.3.0 skips. After a recovery, one metadata write every 5 s for 30 minutes. Each election can cause one compaction of each shard's receipts.
+Below format level 5, a restart of all members at once loses the history, so records still accumulate if that happens every ten minutes.
 The history makes no progress if no member ever lasts 30 s.
 
 **Tests.** `tools/soak.py`, `ClockTest`, `WrongClockTest.expiredRecordIsFreedAlthoughEachMemberRestartsEverySixMinutes` and the two tests after it, and `HalfDoneTradeTest.receiptsAreDiscardedAlthoughACoordinatorWasElectedMeanwhile` and the test after it.

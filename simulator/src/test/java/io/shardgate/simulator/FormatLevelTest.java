@@ -162,7 +162,12 @@ class FormatLevelTest {
 
         cluster.getCoordinators().forEach(host -> startWithLevel(host, CURRENT_LEVEL));
 
-        // The last one hears the members only once it is elected, which needs a second witness.
+        long unaidedCount = isMetadataLost ? 2 : 3;
+        scenario.runUntil(() -> cluster.getCoordinators().stream()
+                        .filter(host -> !host.isRunning())
+                        .count()
+                >= unaidedCount);
+        // Without metadata, the last one hears the members only once it is elected, which needs a second witness.
         List<Host> remainingHosts = new ArrayList<>(cluster.getCoordinators());
         scenario.runUntil(() -> {
             remainingHosts.removeIf(host -> !host.isRunning());

@@ -50,7 +50,7 @@ class ReplyCopyTest {
             fixture.environment.advanceMillis(1);
             allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
         }
-        assertThat(writtenBytes).isGreaterThan(reply.length - 10);
+        assertThat(writtenBytes).isGreaterThan(reply.length - (commands.contains("HRANDFIELD") ? 10 : 0));
         assertThat(allocatedBytes).isLessThan(stepCount * writtenBytes + 100_000);
     }
 
