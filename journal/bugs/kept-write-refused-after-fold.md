@@ -14,9 +14,7 @@ The simulator's `KeptTokenIsAccepted` has lost its exemption.
 
 **Cost.** One byte for each such entry. An error on one returns a token.
 
-**Open.** A session that has only *read* one half of another session's trade is no longer refused where the other half was lost. Release 0.3.0 refused it if it had an entry there. `TradeRecoveryTest` has the expected failure.
-
-A participant's entry stays open-ended until the session's next use of that shard, and so does one that [spans a failover](merge-with-later-token-hides-lost-write.md). An exact entry at the vote would accept a session
+**Open.** This fix has caused [a regression](#the-reader-of-half-a-trade-open). A participant's entry stays open-ended until the session's next use of that shard, and so does one that [spans a failover](merge-with-later-token-hides-lost-write.md). An exact entry at the vote would accept a session
 whose intent survived while its decision was lost. Telling those apart needs the intents that were open at the recovery in each lost range.
 
 Three further designs were examined, and not built:
@@ -34,3 +32,21 @@ so it widens its former entry, which may precede a past recovery; that case has 
 That test now allows this one read one refusal, and still checks its gold.
 
 **Test.** `LosslessRecoveryTokenTest`, which has two expected failures, and `clients/testdata/call-scenarios.txt`.
+
+## The reader of half a trade (open)
+
+**Found by** an independent model's review of the limits. A session reads one half of another session's trade, a forced recovery loses the other half, and the session reads the value from before the trade there.
+Release 0.3.0 refused it if it had an entry for that shard, because the read made that entry open-ended. Without an entry, neither release does.
+
+Two attempts were built in the router and the Java library, and undone. Both refuse the reader that has an entry. But they also refuse a session that has lost nothing and is the only one that trades, so
+`OperatorRecoveryTest.recoversAGroupFromItsLastDisk` failed.
+
+| A reply that may show a transaction makes the other entries open-ended | Failed runs | Cause, by the code |
+|---|---|---|
+| Unless it is that of the session's own `TXN` | 1 of 1 | The read of a participant reports the resolution of the session's own trade like any other |
+| Nor if the call has carried an open-ended entry, as that read does. This would still miss a reader's second trade. | 3 of 3 | After a restart or a move, `TransactionTable` knows only an upper bound of the last transaction's sequence. One read after the recovery then makes the entries from before it open-ended. |
+
+One way out is to accept these refusals, as 0.3.0 did. To avoid them, a shard would have to store the sequence of its last transaction, and a reply would have to tell a session's own resolution from another's.
+A session's own `TXN` can show another's trade too, so each of its parts would need the same check.
+
+**Test.** `TradeRecoveryTest` has two expected failures. `LosslessRecoveryTokenTest.tokenThatHasReadTheParticipantOfItsTradeStaysValid` fails with the first attempt.

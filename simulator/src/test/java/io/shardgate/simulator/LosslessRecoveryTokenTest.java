@@ -19,6 +19,14 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
         assertTokenStaysValid(runTrade(incrementCounter(), "a"));
     }
 
+    /** The participant reports the resolution of the session's own trade like that of any other. */
+    @Test
+    void tokenThatHasReadTheParticipantOfItsTradeStaysValid() {
+        String token = runTrade(incrementCounter(), "a");
+
+        assertTokenStaysValid(scenario.runCommand("SESSION", token, "GET", "a").getElement(0).getText());
+    }
+
     @Test
     void tokenOfARetriedWriteStaysValid() {
         scenario.runCommand("SESSION", "NEW", "REQID", "order", "INCR", key);
