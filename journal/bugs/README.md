@@ -127,6 +127,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [One fast clock misdated writes and extended locks, and a network delay shortened them](later-of-two-clocks-misdates-writes.md)
 - [After a failover, one fast clock extended every lock](late-deadlines-after-failover.md)
 - [A primary that was slightly behind set early deadlines](early-deadline-of-a-slow-primary.md)
+- [A stalled first probe of a clock extended deadlines](stalled-clock-probe-extends-deadlines.md)
 - [Without a majority of clocks, the coordinator misdated restore points](points-without-a-clock-majority.md)
 - [A follower with a slow clock returned expired keys](slow-follower-returns-expired-key.md)
 - [A long write beside other players' writes](long-write-beside-other-writes.md)
@@ -212,8 +213,9 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Old disks and coordinators
 
-- [An epoch continues after a restore backward and forward (open)](epoch-continues-after-backward-and-forward-restore.md)
+- [An epoch continued after a restore backward and forward](epoch-continues-after-backward-and-forward-restore.md)
 - [A late fence reply of an old disk counted as a complete log](late-fence-reply-counted-as-complete.md)
+- [A revoked join hid the replacement of a disk](revoked-join-hides-replacement.md)
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
 - [An old and an empty disk beside old metadata lost a write](old-and-empty-disk-beside-old-metadata.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
@@ -254,6 +256,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A power loss during a rebuild needed an operator if the rebuilt member returned at a new address](rebuilding-disk-at-a-new-address.md)
 - [The answer of a crashed coordinator outlived its reboot](answer-of-a-crashed-witness.md)
 - [Two old disks were appointed while the member with the write was joining](appointment-overtakes-a-join.md)
+- [A rebuilt disk that old metadata lacks confirms nothing (open)](rebuilt-disk-beside-old-metadata.md)
 - [An intact primary and follower wait in a new epoch beside a lost disk](readmission-beside-a-lost-disk.md)
 - [A forced recovery on old metadata revived a write that a failover had dropped](recovery-trusts-outdated-appointments.md)
 - [A member on an old disk was verified while it lacked a store](verified-without-a-store.md)
@@ -437,7 +440,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A store never compacted again after a full volume](compaction-after-full-volume.md)
 - [The conversion of a hash tag with many permanent request IDs](conversion-of-many-permanent-ids.md)
 - [`NOSPACE` outlasted deletions, and the stores grew](deletions-free-no-space.md)
-- [The soak fails on growing descriptors (open)](soak-keeps-request-records.md)
+- [Request records and receipts accumulated under frequent restarts](soak-keeps-request-records.md)
 - [Deleting a quarter of a full shard freed nothing](deletions-on-full-volumes.md)
 - [Erased stored replies stayed in the files](erased-replies-in-files.md)
 - [An idle group kept erased values in `log/last-blocks`](erased-values-in-last-blocks.md)
@@ -505,6 +508,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 ## Tests
 
 - [The test of a broken invariant raced an appointment](broken-invariant-test-raced-an-appointment.md)
+- [A test of restores could draw faults that need an operator](restore-test-drew-a-documented-wait.md)
 - [The batcher's test timed out on a busy machine](batcher-test-timeout.md)
 - [The convergence check trusted the reported mismatches](convergence-of-disputed-stores.md)
 - [A router test timed out on a slow host](fake-node-without-route-replies.md)

@@ -3,6 +3,7 @@ package io.shardgate.coordinator.state;
 import io.shardgate.coordinator.metadata.LostRangesRecord;
 import io.shardgate.coordinator.metadata.LostRangesRecord.KnownCopy;
 import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.coordinator.metadata.ReceiptHoldRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MapMessage.MapUpdate;
@@ -18,11 +19,13 @@ public final class RecoveryRecords {
     private final Map<Integer, LostRangesRecord> recordsByShardId = new HashMap<>();
     private final MapPublisher publisher;
     private long minRecoveryTimeMillis = MapUpdate.NO_RECOVERY_TIME_MILLIS;
+    private ReceiptHoldRecord receiptHold;
     private int durableFormatLevel;
 
     RecoveryRecords(MetadataWriter writer, MapPublisher publisher, StoredMetadata stored) {
         this.writer = writer;
         this.publisher = publisher;
+        this.receiptHold = stored.receiptHold();
         durableFormatLevel = writer.getFormatLevel();
         stored.lostRanges().forEach(this::putRecord);
     }
@@ -35,6 +38,24 @@ public final class RecoveryRecords {
     /** Returns the {@code recoveryTimeMillis} of a new recovery. These times ascend in the whole cluster, whatever the clocks show. */
     public long computeRecoveryTimeMillis(long wallClockMillis) {
         return Math.max(wallClockMillis, minRecoveryTimeMillis);
+    }
+
+    /** Returns whether a forced recovery is known that the stored hold does not cover. */
+    public boolean hasRecoveryAfterReceiptHold() {
+        return receiptHold.minRecoveryTimeMillis() != minRecoveryTimeMillis;
+    }
+
+    public long getReceiptHoldMillis() {
+        return receiptHold.remainingMillis();
+    }
+
+    /** Stores the hold for all known recoveries. */
+    public void setReceiptHoldMillis(long remainingMillis) {
+        ReceiptHoldRecord newHold = new ReceiptHoldRecord(minRecoveryTimeMillis, remainingMillis);
+        if (!newHold.equals(receiptHold)) {
+            receiptHold = newHold;
+            writer.putEntry(newHold);
+        }
     }
 
     public void recordLostRanges(int shardId, List<SequenceRange> lostRanges) {

@@ -57,11 +57,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private @Nullable EnsembleSupervisor supervisor;
     private @Nullable MemberReplacer replacer;
 
-    // Only the worker uses these four. The connection witness watches only an external ensemble.
+    // Only the worker uses these five. The connection witness watches only an external ensemble.
     private @Nullable WitnessChannel witnessChannel;
     private final ConnectionWitness connectionWitness = new ConnectionWitness();
     private final SuccessorOffers offers = new SuccessorOffers();
     private Set<String> candidateNames = Set.of();
+    private boolean hasEarlierCandidate;
 
     private volatile @Nullable Thread worker;
     private volatile int sessionTimeoutMillis;
@@ -306,6 +307,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                             .map(result -> new String(((OpResult.GetDataResult) result).getData(), UTF_8))
                             .sorted()
                             .toList();
+            hasEarlierCandidate = !candidateIds.stream().allMatch(listener::supportsWriteWitness);
             postTask(() -> listener.handleCandidates(candidateIds));
         }
         candidateNames = names;
@@ -381,14 +383,17 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
         EpochWitnesses witnesses = supervisor == null
                 ? connectionWitness.createEpochWitnesses(handle, electionPath, () -> candidateNames)
-                : supervisor.createEpochWitnesses();
+                : supervisor.createEpochWitnesses(MemberReport::witnessId);
+        EpochWitnesses processWitnesses =
+                supervisor == null ? null : supervisor.createEpochWitnesses(MemberReport::processWitnessId);
         BooleanSupplier isLeader = () -> !isClosed && latch.hasLeadership() && electionPath.equals(latch.getOurPath());
-        EpochWriter writer =
-                new EpochWriter(handle, session, witnesses, witnessChannel, getCoordinatorCount(), isLeader);
-        if (!writer.selectEpoch(contents, ensemble == null ? 1 : ensemble.getQuorumSize())) {
+        EpochWriter writer = new EpochWriter(
+                handle, session, witnesses, processWitnesses, witnessChannel, getCoordinatorCount(), isLeader);
+        if (!writer.selectEpoch(contents, ensemble == null ? 1 : ensemble.getQuorumSize(), hasEarlierCandidate)) {
             return;
         }
         long epochId = session.getStoredEpoch().id();
+        long uptimeId = session.getStoredEpoch().getUptime().id();
         byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
         if (replacementEntry != null && replacer != null && ensemble != null) {
             if (replacer.resumeReplacement(ensemble, replacementEntry)) {
@@ -401,7 +406,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
-            listener.handleElected(contents, epochId);
+            listener.handleElected(contents, epochId, uptimeId);
         });
         try {
             while (isLeader.getAsBoolean()) {

@@ -3,6 +3,7 @@ package io.shardgate.core.clock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.clock.StartTimeEstimator.ClockBounds;
+import io.shardgate.core.clock.StartTimeEstimator.StartTime;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.ClockReading;
 import java.util.ArrayList;
@@ -21,11 +22,17 @@ public final class GroupClock {
     private final Map<String, FollowerClock> clocksByFollowerId = new LinkedHashMap<>();
     private final String primaryId;
     private final StartTimeEstimator startTimeEstimator;
+    private final ClockHistoryTracker history;
     private @Nullable GroupTime cachedTime;
     private long cachedNanos;
 
     public GroupClock(
-            Environment environment, ProcessClock localClock, String primaryId, OutvotedClocks outvotedClocks) {
+            Environment environment,
+            ProcessClock localClock,
+            String primaryId,
+            OutvotedClocks outvotedClocks,
+            ClockHistoryTracker history) {
+        this.history = history;
         this.environment = environment;
         this.localClock = localClock;
         this.primaryId = primaryId;
@@ -61,6 +68,12 @@ public final class GroupClock {
         getTime();
     }
 
+    /** Returns whether relative deadlines may be waiting for another probe of the follower's clock. */
+    public boolean needsProbe(String followerId) {
+        FollowerClock clock = clocksByFollowerId.get(followerId);
+        return clock != null && clock.isBoundProvisional();
+    }
+
     /** Returns the monotonic time since the primary's process started. */
     public long getUptimeMillis() {
         return localClock.getUptimeMillis();
@@ -76,6 +89,11 @@ public final class GroupClock {
         return cachedTime;
     }
 
+    /** Returns a time that observations across restarts have confirmed, or 0. It lags by the periods in which all members were down. */
+    public long getHistoryTimeMillis() {
+        return history.getHistory(environment.getNanoTime()).confirmedMillis();
+    }
+
     /** Returns how long ago the last result of {@link #getTime} was computed. */
     public long getTimeAgeMillis() {
         return Math.floorDiv(environment.getNanoTime(), 1_000_000) - Math.floorDiv(cachedNanos, 1_000_000);
@@ -86,17 +104,24 @@ public final class GroupClock {
         List<ClockReading> readings = new ArrayList<>(List.of(localReading));
         List<ClockBounds> bounds = new ArrayList<>(
                 List.of(new ClockBounds(primaryId, localReading.timeMillis(), localReading.timeMillis())));
+        boolean hasFinalBound = false;
         for (Map.Entry<String, FollowerClock> follower : clocksByFollowerId.entrySet()) {
             ClockReading reading = follower.getValue().findReading(nowNanos);
             if (reading != null) {
                 readings.add(reading);
                 long maxMillis = follower.getValue().computeMaxMillis(nowNanos);
                 if (maxMillis != Long.MIN_VALUE) {
+                    hasFinalBound |= !follower.getValue().isBoundProvisional();
                     bounds.add(new ClockBounds(
                             follower.getKey(), reading.timeMillis(), Math.max(reading.timeMillis(), maxMillis)));
                 }
             }
         }
-        return GroupTime.combineReadings(readings).withStartTime(startTimeEstimator.estimateStartTime(bounds));
+        if (readings.size() >= 2) {
+            history.recordObservation(GroupTime.computeMajorityMillis(readings), nowNanos);
+        }
+        StartTime start = startTimeEstimator.estimateStartTime(bounds);
+        return GroupTime.combineReadings(readings)
+                .withStartTime(hasFinalBound ? start : new StartTime(0, start.writeTimeMillis()));
     }
 }
