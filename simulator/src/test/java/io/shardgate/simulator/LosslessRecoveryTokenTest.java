@@ -24,7 +24,8 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
     void tokenThatHasReadTheParticipantOfItsTradeStaysValid() {
         String token = runTrade(incrementCounter(), "a");
 
-        assertTokenStaysValid(scenario.runCommand("SESSION", token, "GET", "a").getElement(0).getText());
+        assertTokenStaysValid(
+                scenario.runCommand("SESSION", token, "GET", "a").getElement(0).getText());
     }
 
     @Test
