@@ -6,10 +6,14 @@
 
 **Cause.** A node gives the result of a slow read to each equal one for a minute, so that a retry succeeds. Nodes and routers also join equal reads of one client. None of them excluded random results.
 
-**Fix.** A sample goes only to the attempts with its read ID, and routers do not join draws. A RESP client needs no sharing, because its router waits for the first attempt.
+**Fix.** A sample goes only to the attempts with its read ID, and routers do not join draws. Only the router knows whether a client has got a sample. So it gives a draw without a read ID one of its own,
+and passes that of a failed draw to one later equal draw. A node honors such an ID only while the rows are unchanged.
 
-**Failed attempt.** A sample that was complete only after its attempt's deadline served one further read. But a router accepts a late reply, so two clients still got it.
+| Failed attempt | Why it failed |
+|---|---|
+| A sample that is complete only after its attempt's deadline serves one further read | A router accepts a late reply, so two clients still got it |
+| No sharing without a client's read ID | The largest draw then never succeeded in a `CALL` on a busy host, which `CommandLimitsTest` showed |
 
-**Cost, and what stays open.** From a library of 0.3.0, which sends no read ID, a draw that outlasts `--request-timeout` never succeeds.
+**Cost.** Equal concurrent draws each run. The router looks for the command's name among the arguments of each read.
 
-**Tests.** `RandomSampleTest`, with that case as an expected failure, and `DuplicateCallsTest.equalDrawsAreBothSent`.
+**Tests.** `RandomSampleTest`, and `DuplicateCallsTest.equalDrawsAreBothSent`.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -56,13 +55,24 @@ class RandomSampleTest {
         assertThat(runWithStalledWorkers("78", "ENTRIES").getText()).startsWith("TRYAGAIN");
     }
 
-    /** A library of 0.3.0 sends no read ID, so a node cannot tell its retry from another draw. */
+    /** A library of 0.3.0 sends no read ID. */
     @Test
-    @ExpectedFailure("the retry")
-    void retryWithoutAReadIdGetsADrawThatOutlastsEachTimeout() {
-        runWithStalledWorkers("", "POOLS");
+    void oneRetryWithoutAReadIdGetsADrawThatOutlastsEachTimeout() {
+        assertThat(runWithStalledWorkers("", "POOLS").getText()).startsWith("TRYAGAIN");
 
-        assertThat(runWithStalledWorkers("", "POOLS").isError()).as("the retry").isFalse();
+        assertThat(runWithStalledWorkers("", "POOLS").isError()).isFalse();
+        assertThat(runWithStalledWorkers("", "POOLS").getText()).startsWith("TRYAGAIN");
+    }
+
+    @Test
+    void drawDoesNotGetTheSampleOfAFailedOneFromBeforeAWrite() {
+        runWithStalledWorkers("", "POOLS");
+        scenario.runCommand("HDEL {t}raffle a b c d e f g".split(" ", -1));
+
+        Reply reply = scenario.runCall(List.of("MULTIPLEX", "POOLS"), "", DRAW.split(" ", -1));
+
+        assertThat(reply.getElement(1).getElement(0))
+                .hasToString(Collections.nCopies(30, "h").toString());
     }
 
     private Reply runWithStalledWorkers(String readId, String option) {

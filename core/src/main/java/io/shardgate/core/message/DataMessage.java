@@ -27,7 +27,7 @@ public sealed interface DataMessage extends Message {
      * @param waitedMillis for how long a plain write has already waited, up to the time of a stall
      * @param routerStepMillis the router's wall clock minus {@code routerTimeMillis}, or 0 unless that is a step
      * @param isRouterClockConfirmed whether {@code routerTimeMillis} derives from a wall clock that ran without a step for ten minutes
-     * @param readId if not 0, it is equal for the attempts of one read, each of which may get the result of another
+     * @param readId if not 0, it is equal for the attempts of one read, each of which may get the result of another; see also {@link SampleIds}
      */
     @Tag(1)
     record DataRequest(

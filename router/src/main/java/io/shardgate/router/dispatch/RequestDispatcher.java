@@ -56,6 +56,7 @@ public final class RequestDispatcher {
     private static final int MIN_SHEDDING_REQUEST_COUNT = 128;
 
     private final Environment environment;
+    private final UndeliveredSamples samples;
     private final RouterSettings settings;
     private final RoutingTable routes;
 
@@ -95,6 +96,7 @@ public final class RequestDispatcher {
         deferredRequests = new DeferredRequests(environment, routes, this::routeRequest, this::admitRequest);
         excessRetryTask = new CoalescedTask(environment, () -> retryExcessRequests(environment.getNanoTime()));
         prober = new GroupProber(routes, reachability);
+        samples = new UndeliveredSamples(environment.getRandom());
         duplicateCalls = new DuplicateCalls(environment.getMetrics());
         outages = new ShardOutages(environment, settings, routes, this, reachability);
         monitor = new RequestMonitor(environment, routes, this);
@@ -478,7 +480,7 @@ public final class RequestDispatcher {
                 computeWaitedMillis(request, nowNanos),
                 request.isWrite ? requestIds.getClockStepMillis() : 0,
                 request.isWrite && requestIds.isClockConfirmed(),
-                shardRequest.readId()));
+                samples.assignReadId(request)));
     }
 
     private static long computeWaitedMillis(RoutedRequest request, long nowNanos) {
@@ -563,6 +565,7 @@ public final class RequestDispatcher {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
         recorder.recordResult(request, result, nowNanos);
+        samples.recordResult(request, result);
         countUnencodedSends(request, result);
         List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);

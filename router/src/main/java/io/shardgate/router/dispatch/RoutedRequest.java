@@ -113,6 +113,9 @@ final class RoutedRequest {
 
     int duplicateHash;
 
+    /** {@link UndeliveredSamples} owns it. */
+    long sampleId;
+
     int tableIndex;
     long firstCallId = Long.MAX_VALUE;
     long lastCallId;

@@ -9,6 +9,7 @@ import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.SampleIds;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.ShardIds;
@@ -128,7 +129,7 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
                     callKey,
                     new Call(
                             request,
-                            request.readId() == 0
+                            request.readId() == 0 || SampleIds.isSampleId(request.readId())
                                     ? shownSequence
                                     : shownSequencesByReadId.computeIfAbsent(request.readId(), _ -> shownSequence)));
         }

@@ -34,13 +34,10 @@ final class DuplicateRequests {
                 ? Arrays.hashCode(request.requestId())
                 : Arrays.deepHashCode(request.arguments()) + request.flowId();
         StorageRequest original = originalsByHash.putIfAbsent(call.duplicateHash, call);
-        // A draw that cannot share a sample waits only for an overdue one, of which it may be a resend.
         if (original == null
                 || original.hasStoredReply
                 || waitingCount >= AdmissionLimits.MAX_QUEUE_LENGTH
-                || (!call.isWrite()
-                        && !original.isExpired(call.readNanos)
-                        && !call.mayShareSample(original.request.readId()))
+                || (!call.isWrite() && !call.mayShareSample(original.request.readId()))
                 || original.getShardId() != call.getShardId()
                 || !Arrays.equals(original.request.requestId(), request.requestId())
                 || !Arrays.deepEquals(original.request.arguments(), request.arguments())) {

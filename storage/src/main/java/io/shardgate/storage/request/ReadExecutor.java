@@ -131,7 +131,6 @@ final class ReadExecutor {
         for (StorageRequest duplicate : duplicateReads.removeOriginal(call)) {
             JoinedRead joined = requireNonNull(duplicate.joinedRead);
             if (result != null
-                    && duplicate.mayShareSample(call.request.readId())
                     && replica.equals(joined.replica)
                     && sequence >= joined.minSequence
                     && (duplicate.router.isWritable() || result.reply().length <= MAX_UNWRITABLE_READ_BYTES)) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.commands.ReadResult;
+import io.shardgate.core.message.SampleIds;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.Limits;
@@ -50,7 +51,10 @@ final class SlowReadResults {
             long endNanos) {
         boolean isUsableIn(ShardReplica current, long callReadId) {
             return conflicts.isResultValidIn(current)
-                    || (readId != 0 && readId == callReadId && conflicts.isInHistoryOf(current));
+                    || (readId != 0
+                            && readId == callReadId
+                            && !SampleIds.isSampleId(readId)
+                            && conflicts.isInHistoryOf(current));
         }
     }
 
