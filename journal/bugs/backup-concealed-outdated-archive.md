@@ -12,3 +12,6 @@ Keeping the number in memory was rejected, because a failure of the file server 
 **Cost.** One small value in a metadata write for each point.
 
 **Test.** `BackupContinuityTest.pointsThatAnOutdatedArchiveLacksStayMissing`.
+
+**A regression of the fix.** A model tester found that `changes --after` refused each position in the first point after the missing ones, because it needed a point with the preceding number. The reader now begins at the last
+unexpired point before them. It cannot repeat the earlier reader's order, so it skips only the writes of the position's shard, and may repeat others (`HistoryReaderTest.resumedReaderContinuesInTheFirstPointAfterMissingPoints`).

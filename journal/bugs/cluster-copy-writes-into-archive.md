@@ -52,5 +52,9 @@ The tests are `CopyBeforeUpgradeTest` and `DataDirectoryTest`.
 **A regression of the third fix.** The first points of a backup can list a single member. If that one was replaced, the original took itself for a copy, and its backup waited for good (seeds 9000711 and 9006293 at commit 63aca984).
 The check now needs a listed node that is still a member (`BackupContinuityTest.backupContinuesAfterTheReplacementOfTheOnlyMemberThatAPointLists`). Excusing a member with a new disk ID too was rejected, because a copy's disks can all get new IDs.
 
+**An open regression of the fourth fix.** During an upgrade, a point lists only the upgraded members. If those get new disks while the rest and the coordinators restart, the original takes itself for a copy
+until `backup stop` and `backup start`. An independent model tester found it (`CopyBeforeUpgradeTest.backupContinuesIfTheOnlyUpgradedMemberGetsANewDirectory`, an expected failure).
+Listing no directory once a member of 0.3.0 has answered was rejected. That flag outlasts a rolling upgrade, so a copy of the fully upgraded cluster would be accepted.
+
 **Open.** If 0.3.0 wrote the last point, nothing identifies the original's directories, and a member of 0.3.0 identifies none of the copy's. Nor does a point whose members have all been replaced. `CopyBeforeUpgradeTest` has an expected failure for the first case.
 Refusing a point that precedes all birth times was considered, and not built. It compares the clocks of different hosts, so a wrong one would stop the backup in an upgrade, and it misses a copy from before an idle original's last point.

@@ -48,6 +48,25 @@ class CopyBeforeUpgradeTest extends ClusterCopyFixture {
         }
     }
 
+    @Test
+    @ExpectedFailure("the original's points after the upgrade")
+    void backupContinuesIfTheOnlyUpgradedMemberGetsANewDirectory() throws IOException {
+        List<StorageHost> hosts = cluster.listStorageHosts();
+        restartMembers(hosts.subList(1, hosts.size()), false);
+        ClusterArchive archive = startBackup();
+        stopServers();
+        PointName lastName = archive.listPoints().getLast();
+        assertThat(archive.readPoint(lastName).directories()).hasSize(1);
+
+        hosts.getFirst().recreateDataDirectory();
+        restartMembers(hosts, true);
+        runForSeconds(15);
+
+        assertThat(archive.listPoints(lastName.number() + 1))
+                .as("the original's points after the upgrade")
+                .anyMatch(PointName::isConsistent);
+    }
+
     /** A member of release 0.3.0 reports no birth time. */
     private void restartMembers(List<StorageHost> hosts, boolean reportsBirthTime) {
         stopServers();

@@ -107,6 +107,33 @@ class HistoryReaderTest implements HistoryReader.Listener {
         assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L, 3L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedReaderContinuesInTheFirstPointAfterMissingPoints(boolean isMerged) throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.writePoint(2, 20_000);
+        shard.runWrite(21_000, "SET {ann} 2");
+        shard.runWrite(22_000, "SET {ann} 3");
+        shard.writePoint(7, 70_000);
+        shard.runWrite(71_000, "SET {ann} 4");
+        shard.writePoint(8, 80_000);
+
+        resumeReader(new FeedPosition(7, 70_000, 0, 2, isMerged)).readNewPoints();
+
+        assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(3L, 4L);
+    }
+
+    @Test
+    void readerDoesNotResumeFromAnExpiredPointBeforeMissingPoints() throws IOException {
+        shard.runWrite(11_000, "SET {ann} 1");
+        shard.writePoint(7, 70_000);
+        shard.archive.recordExpiration(7);
+
+        assertThat(HistoryReader.resumeAfterWrite(
+                        shard.archive, shard.archive.listPoints(), new FeedPosition(7, 70_000, 0, 1, true), null, this))
+                .isNull();
+    }
+
     @Test
     void lossOfOneChildNamesNoWriteOfTheParentThatItsSiblingHasKept() throws IOException {
         // The key "b" is in the lower half of the slots, and "a" in the upper one.
