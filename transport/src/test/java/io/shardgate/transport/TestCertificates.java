@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -57,6 +58,27 @@ public final class TestCertificates {
         return List.of(
                 new TlsSettings(chainFile, keyFile, writeCertificate(directory, store, "old")),
                 new TlsSettings(chainFile, keyFile, writeCertificate(directory, store, "new")));
+    }
+
+    /** Returns a node's certificate, its valid issuer, the root, an expired version of that issuer, and a later one with another key. */
+    public static List<X509Certificate> createRenewedChain(Path parentDirectory) throws Exception {
+        Path directory = Files.createTempDirectory(parentDirectory, "tls");
+        for (String options : List.of(
+                "-genkeypair -keyalg EC -ext bc:c -alias root -dname CN=root",
+                "-genkeypair -keyalg EC -ext bc:c -alias issuer -dname CN=issuer -signer root",
+                "-genkeypair -keyalg EC -alias node -dname CN=node -signer issuer",
+                "-genkeypair -keyalg EC -ext bc:c -alias rekeyed -dname CN=issuer -signer root -validity 900",
+                "-certreq -alias issuer -file issuer.csr",
+                "-gencert -alias root -ext bc:c -infile issuer.csr -outfile expired.crt -startdate -2d -validity 1",
+                "-importcert -noprompt -alias expired -file expired.crt")) {
+            runKeytool(directory, options);
+        }
+        KeyStore store = loadStore(directory);
+        List<X509Certificate> certificates = new ArrayList<>();
+        for (String alias : List.of("node", "issuer", "root", "expired", "rekeyed")) {
+            certificates.add((X509Certificate) store.getCertificate(alias));
+        }
+        return certificates;
     }
 
     private static void runKeytool(Path directory, String options) throws Exception {

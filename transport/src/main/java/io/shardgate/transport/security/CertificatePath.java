@@ -36,7 +36,8 @@ public final class CertificatePath {
 
     /**
      * Returns the chain in the order that TLS needs: from the first certificate that has issued no other, through its issuers. Alternative
-     * issuers, such as cross-signed ones, follow that path, because a peer may trust only their root.
+     * issuers, such as cross-signed ones, follow that path, because a peer may trust only their root. The path takes the issuers that
+     * the constructor checks, because the JDK ignores the alternatives if the path reaches a trusted root.
      */
     static List<X509Certificate> sortChain(List<X509Certificate> certificates) {
         List<X509Certificate> unusedCertificates =
@@ -51,8 +52,9 @@ public final class CertificatePath {
             chain.add(next.get());
             unusedCertificates.remove(next.get());
             next = chain.reversed().stream()
-                    .flatMap(
-                            issued -> unusedCertificates.stream().filter(candidate -> isNamedIssuer(candidate, issued)))
+                    .flatMap(issued -> Stream.concat(
+                            Stream.ofNullable(findIssuer(issued, unusedCertificates)),
+                            unusedCertificates.stream().filter(candidate -> isNamedIssuer(candidate, issued))))
                     .findFirst();
         }
         return chain;

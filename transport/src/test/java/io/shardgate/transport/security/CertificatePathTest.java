@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,21 @@ class CertificatePathTest {
                 Files.readString(settings.certificateFile()).repeat(2));
 
         assertThatNoException().isThrownBy(() -> new TlsContext(settings).checkHostName("127.0.0.1"));
+    }
+
+    @Test
+    void servesTheSigningIssuerWithTheLatestExpiryInAnyFileOrder() throws Exception {
+        List<X509Certificate> certificates = TestCertificates.createRenewedChain(directory);
+        List<X509Certificate> expectedPath = certificates.subList(0, 3);
+
+        for (int distance = 0; distance < certificates.size(); distance++) {
+            List<X509Certificate> fileOrder = new ArrayList<>(certificates);
+            Collections.rotate(fileOrder, distance);
+            List<X509Certificate> chain = CertificatePath.sortChain(fileOrder);
+
+            assertThat(chain).containsExactlyInAnyOrderElementsOf(certificates);
+            assertThat(chain.subList(0, 3)).as("distance=%d", distance).isEqualTo(expectedPath);
+        }
     }
 
     private TlsSettings createSettings(String startDate) throws Exception {
