@@ -97,6 +97,43 @@ final class TagRestoreReport implements AutoCloseable {
         }
     }
 
+    /** Shortens a long line, but not before {@code marker}. */
+    private static final class TruncatingWriter extends Writer {
+        private final StringBuilder prefix = new StringBuilder();
+        private final String marker;
+        private int markerIndex = -1;
+
+        TruncatingWriter(String marker) {
+            this.marker = marker;
+        }
+
+        @Override
+        public void write(char[] characters, int offset, int length) {
+            if (prefix.length() <= getMaxLength()) {
+                // The marker can span several writes. A search from index 0 would take quadratic time.
+                int searchIndex = Math.max(0, prefix.length() - marker.length());
+                prefix.append(characters, offset, length);
+                if (markerIndex < 0) {
+                    markerIndex = prefix.indexOf(marker, searchIndex);
+                }
+            }
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void close() {}
+
+        String formatText() {
+            return prefix.length() > getMaxLength() ? prefix.substring(0, getMaxLength()) + "..." : prefix.toString();
+        }
+
+        private int getMaxLength() {
+            return markerIndex < 0 ? Integer.MAX_VALUE : Math.max(MAX_LINE_LENGTH, markerIndex);
+        }
+    }
+
     private final LineFile laterWrites = new LineFile();
     private final LineFile laterTrades = new LineFile();
     private long laterWriteCount;
@@ -192,33 +229,13 @@ final class TagRestoreReport implements AutoCloseable {
         output.write(" ]");
     }
 
-    /** Shortens a long line, but not before {@code marker}. */
     private static void printSection(Writer output, String heading, Stream<Line> lines, String marker)
             throws IOException {
         output.write(heading + "\n");
         for (var iterator = lines.iterator(); iterator.hasNext(); ) {
-            StringBuilder prefix = new StringBuilder();
-            iterator.next().writeText(new Writer() {
-                @Override
-                public void write(char[] characters, int offset, int length) {
-                    if (prefix.length() <= computeMaxLength(prefix, marker)) {
-                        prefix.append(characters, offset, length);
-                    }
-                }
-
-                @Override
-                public void flush() {}
-
-                @Override
-                public void close() {}
-            });
-            int maxLength = computeMaxLength(prefix, marker);
-            output.write("  " + (prefix.length() > maxLength ? prefix.substring(0, maxLength) + "..." : prefix) + "\n");
+            TruncatingWriter line = new TruncatingWriter(marker);
+            iterator.next().writeText(line);
+            output.write("  " + line.formatText() + "\n");
         }
-    }
-
-    private static int computeMaxLength(StringBuilder prefix, String marker) {
-        int markerIndex = prefix.indexOf(marker);
-        return markerIndex < 0 ? Integer.MAX_VALUE : Math.max(MAX_LINE_LENGTH, markerIndex);
     }
 }

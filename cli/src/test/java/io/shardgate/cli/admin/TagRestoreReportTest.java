@@ -36,6 +36,25 @@ class TagRestoreReportTest {
         assertThat(text.toString()).contains(otherKeys).doesNotContain("x".repeat(400));
     }
 
+    /** A search of the whole prefix for each character would need about 10^13 comparisons. */
+    @Test
+    void textListsMegabytesOfOtherKeys() throws IOException {
+        List<KeyChange> changes = List.of(new KeyChange.Deletion("{ann}".getBytes(UTF_8)));
+        List<byte[]> names = IntStream.range(0, 1_000)
+                .mapToObj(index -> ("k".repeat(4_000) + "{" + index + "}").getBytes(UTF_8))
+                .toList();
+        StringWriter text = new StringWriter();
+        try (TagRestoreReport report = new TagRestoreReport()) {
+            report.addLaterWrite(new DecodedWrite(0, 1, new WriteTime(1, 1), names, changes, names, null));
+            report.printText(text, List.of(), false);
+        }
+
+        String tradeLine = text.toString().lines().toList().getLast();
+        JsonNode trade = JsonMapper.shared().readTree(tradeLine.replace("...", "}"));
+        assertThat(trade.get("otherKeys")).hasSize(names.size());
+        assertThat(trade.has("changes")).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 5_000})
     void reportNamesEveryTradeAndTheFirstWrites(int tradeCount) throws IOException {
