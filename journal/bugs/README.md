@@ -332,7 +332,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
-- [The feed refuses its own position after a forced recovery (open)](feed-refuses-position-after-recovery.md)
+- [The feed refused its own position after a forced recovery](feed-refuses-position-after-recovery.md)
+- [A resumed feed called valid writes lost, and did not repeat them](resumed-feed-omitted-writes-after-a-loss.md)
 - [One damaged restore point made all others suspect](damaged-point-made-all-suspect.md)
 - [A feed that repeated a failed read printed unusable positions](retried-feed-had-another-order.md)
 - [A player's restore omitted one of two other players who share a slot](later-trade-omitted-a-player.md)
@@ -352,6 +353,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [The runbook for lost coordinators ended the backup silently](backup-ends-with-lost-coordinators.md)
 - [`backup start` failed on a server that creates buckets at the first write](backup-start-needed-a-bucket.md)
 - [A short unmount made every later restore point unrestorable](checkpoint-written-to-unmounted-directory.md)
+- [A running backup concealed that its archive had returned to an earlier state](backup-concealed-outdated-archive.md)
+- [The text report of a player's restore omitted players of a trade](text-report-omitted-players.md)
 - [A copy of a cluster wrote into the original's archive](cluster-copy-writes-into-archive.md)
 - [A clock that was always wrong misdated the points of 0.3.0](constant-clock-error-in-an-old-archive.md)
 - [A primary without a link to the coordinators stopped the backup](cut-off-primary-stops-backup.md)
