@@ -355,6 +355,10 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A short unmount made every later restore point unrestorable](checkpoint-written-to-unmounted-directory.md)
 - [A running backup concealed that its archive had returned to an earlier state](backup-concealed-outdated-archive.md)
 - [The text report of a player's restore omitted players of a trade](text-report-omitted-players.md)
+- [A point names an upload that an outdated archive has lost](point-names-lost-upload.md)
+- [A stopped backup's archive does not learn of a scrub's difference](stopped-archive-misses-difference.md)
+- [`changes` succeeded on an archive with the points of two copies](feed-ignored-unresolved-conflict.md)
+- [The preview of a player's restore passed where the restore was too large](preview-ignored-request-limits.md)
 - [A copy of a cluster wrote into the original's archive](cluster-copy-writes-into-archive.md)
 - [A clock that was always wrong misdated the points of 0.3.0](constant-clock-error-in-an-old-archive.md)
 - [A primary without a link to the coordinators stopped the backup](cut-off-primary-stops-backup.md)

@@ -17,6 +17,7 @@ import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,18 @@ class OutvotedPointRestoreTest {
         scenario.cluster.runCommand(START, AdminResult.Done.class);
 
         assertOnlyEarlierPointsAreSuspect();
+    }
+
+    @Test
+    @ExpectedFailure("the reasons to suspect the stopped backup's point")
+    void differenceAfterTheLastBackupHasStoppedMakesItsPointsSuspect() throws IOException {
+        scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        waitForQuarantine();
+        scenario.runForMillis(15_000);
+
+        assertThat(listReasons(firstPoint))
+                .as("the reasons to suspect the stopped backup's point")
+                .isNotEmpty();
     }
 
     @ParameterizedTest

@@ -10,10 +10,14 @@ import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
 import io.shardgate.backup.backend.ObjectStores;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.ConflictName;
+import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -109,6 +113,34 @@ class PlayerRestoreSafetyTest {
 
         assertThat(result.get("missingHistory").asString()).contains("lacks the writes");
         assertThat(result.get("changes")).hasSize(1);
+    }
+
+    @Test
+    void previewFailsLikeTheRestoreIfTheRequestIsTooLarge() {
+        String value = "x".repeat(Limits.MAX_REQUEST_BYTES / 3);
+        List.of("a", "b", "c").forEach(name -> runWrite("SET {gus}:" + name + " " + value));
+        Instant time = saveGold("gus");
+        runWrite("DEL {gus}:a {gus}:b {gus}:c");
+
+        restoreTag("gus", time, getRouterAddress(), "--dry-run").assertFailure("TOOLARGE");
+        restoreTag("gus", time, getRouterAddress()).assertFailure("TOOLARGE");
+    }
+
+    @Test
+    void feedFailsWhileTheArchiveMayHaveTheWritesOfACopy() throws IOException {
+        ObjectStore store = new ObjectStores().openStore(url);
+        ClusterArchive archive =
+                new ClusterArchive(store, ClusterArchive.listClusterIds(store).getFirst());
+        ConflictName conflict = new ConflictName(1, ConflictName.UNRESOLVED);
+        archive.writeConflict(conflict);
+        try {
+            RunningCommand.runShardgate("changes", "--from", url, "--tag", "hal")
+                    .assertFailure("two copies of the cluster's directories have run");
+        } finally {
+            archive.deleteConflict(conflict);
+        }
+
+        RunningCommand.runShardgate("changes", "--from", url, "--tag", "hal").assertSuccess();
     }
 
     @Test

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final String EXPIRATION_DIRECTORY = "expirations";
     private static final String CONFLICT_DIRECTORY = "conflicts";
     private static final String LAST_POINT_PATH = "last-point";
+    private static final String PART_PREFIX = "part-";
     private static final String ABOVE_ALL_NAMES = "~";
 
     /** Writes the cluster's marker, after which other processes can open the archive. An existing archive needs no space for it. */
@@ -129,12 +132,19 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     }
 
     public void writePart(CheckpointName name, int partIndex, List<RowChange> rows) throws IOException {
-        writeObject(name.formatPath("part-" + partIndex), EntryLists.encodeRows(rows));
+        writeObject(name.formatPath(PART_PREFIX + partIndex), EntryLists.encodeRows(rows));
     }
 
     /** Returns puts in the order of their keys. */
     public List<RowChange> readPart(CheckpointName name, int partIndex) throws IOException {
-        return EntryLists.decodeRows(readObject(name.formatPath("part-" + partIndex)));
+        return EntryLists.decodeRows(readObject(name.formatPath(PART_PREFIX + partIndex)));
+    }
+
+    public boolean hasAllParts(CheckpointName name, int partCount) throws IOException {
+        String directory = formatName(CheckpointName.formatDirectory(name.shardId()));
+        String prefix = name.formatPrefix() + PART_PREFIX;
+        Set<String> names = Set.copyOf(store.listObjects(directory, prefix, prefix + ABOVE_ALL_NAMES));
+        return IntStream.range(0, partCount).allMatch(partIndex -> names.contains(prefix + partIndex));
     }
 
     public void writeIndex(CheckpointName name, CheckpointIndex index) throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shardgate.backup.MissingPoints;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.ConflictName;
 import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.cli.text.CliException;
@@ -112,12 +113,22 @@ public final class ChangesCommand implements Callable<Integer> {
                     throw new CliException("the last writes may be absent from the output: " + problem);
                 });
                 printWaitingWrites(reader);
+                checkConflicts(archive);
                 return 0;
             } else if (!failure.isEmpty() && reportedFailure.isEmpty()) {
                 System.err.println("shardgate: waiting for the archive: " + failure);
             }
             reportedFailure = failure;
             Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** The {@code lost} events of a copy's writes follow only once the conflict is resolved. */
+    private static void checkConflicts(ClusterArchive archive) throws IOException {
+        for (ConflictName conflict : archive.listConflicts()) {
+            if (conflict.isUnresolved()) {
+                throw new CliException("the output may have the writes of a copy: " + conflict.describeProblem());
+            }
         }
     }
 

@@ -82,9 +82,18 @@ final class LiveTag {
     boolean applyChanges(List<KeyChange> changes) throws IOException, InterruptedException {
         if (hasMissedKey || hasUnreadKey()) {
             return false;
-        } else if (changes.isEmpty()) {
-            return true;
         }
+        return changes.isEmpty() || session.executeCommand(createTransaction(changes));
+    }
+
+    /** Throws {@link IllegalArgumentException} if the request of {@link #applyChanges} would exceed a limit of the protocol. */
+    void checkRequestLimits(List<KeyChange> changes) {
+        if (!changes.isEmpty()) {
+            Command<Boolean> _ = createTransaction(changes);
+        }
+    }
+
+    private Command<Boolean> createTransaction(List<KeyChange> changes) {
         List<byte[]> arguments = new ArrayList<>(List.of(encodeText("TXN")));
         changes.forEach(change -> versions.putIfAbsent(change.key(), 0L));
         versions.forEach(
@@ -107,10 +116,10 @@ final class LiveTag {
                 addStep(arguments, "PERSIST", change.key(), List.of());
             }
         }
-        return session.executeCommand(Command.createCommand(arguments.toArray(byte[][]::new), reply -> {
+        return Command.createCommand(arguments.toArray(byte[][]::new), reply -> {
             reply.readElementCount();
             return reply.readInteger() == 1;
-        }));
+        });
     }
 
     static @Nullable KeyChange compareValues(@Nullable KeyChange present, KeyChange target) {

@@ -92,6 +92,9 @@ final class TagRestore extends RouterSelection {
                 report.printText(output, changes, !isDryRun);
             }
             output.flush();
+            if (isDryRun) {
+                live.checkRequestLimits(changes);
+            }
         } catch (ShardgateException e) {
             throw new CliException(String.valueOf(e.getMessage()), e);
         }

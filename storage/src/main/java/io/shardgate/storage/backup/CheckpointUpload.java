@@ -18,6 +18,7 @@ import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads the rows of one snapshot of a shard in paced parts, and then their index. A disputed or damaged store completes none. */
@@ -136,11 +137,7 @@ final class CheckpointUpload extends Upload {
     private void writePart(Source source, Part part, long startNanos) {
         CheckpointName name = source.name();
         if (part.rows.isEmpty()) {
-            writeObject(
-                    archive -> archive.writeIndex(name, new CheckpointIndex(firstKeys)),
-                    0,
-                    () -> completeUpload(
-                            List.of(new UploadedRange(name.shardId(), name.sequence(), name.sequence(), byteCount))));
+            writeIndex(name);
             return;
         }
         int partIndex = firstKeys.size();
@@ -154,6 +151,25 @@ final class CheckpointUpload extends Upload {
                 part.byteCount,
                 () -> scheduleStep(
                         Math.max(0, nextNanos - context.node().getNanoTime()), () -> readPart(source, nextKey)));
+    }
+
+    /** An archive that has returned to an earlier state during the upload may have the last point, but not the first parts. */
+    private void writeIndex(CheckpointName name) {
+        AtomicBoolean hasAllParts = new AtomicBoolean();
+        writeObject(
+                archive -> {
+                    archive.writeIndex(name, new CheckpointIndex(firstKeys));
+                    hasAllParts.set(archive.hasAllParts(name, firstKeys.size()));
+                },
+                0,
+                () -> {
+                    if (hasAllParts.get()) {
+                        completeUpload(List.of(
+                                new UploadedRange(name.shardId(), name.sequence(), name.sequence(), byteCount)));
+                    } else {
+                        failUpload("the archive has lost a part of the checkpoint of shardId=" + name.shardId());
+                    }
+                });
     }
 
     private @Nullable ShardReplica findIntactReplica() {
