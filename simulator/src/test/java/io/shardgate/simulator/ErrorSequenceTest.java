@@ -87,6 +87,16 @@ class ErrorSequenceTest {
         assertReadsNewValueOnAnotherRouter(token);
     }
 
+    @Test
+    void laggingFollowerRefusesTheOldTokenAfterTheError() {
+        assertThat(scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k")
+                        .getText())
+                .startsWith("WRONGTYPE");
+
+        assertThat(scenario.awaitFirst(scenario.probeRead(scenario.getAsyncFollower(0), getSequence(token))))
+                .isInstanceOf(DataRefusal.class);
+    }
+
     private void assertReadsNewValueOnAnotherRouter(String readToken) {
         RouterConnection connection =
                 new RouterConnection(scenario.cluster.getRouters().getLast());
