@@ -31,6 +31,7 @@ public record StoredMetadata(
         List<AppointmentsRecord> appointments,
         List<LostRangesRecord> lostRanges,
         List<PrimaryPinRecord> primaryPins,
+        ReceiptHoldRecord receiptHold,
         PoolsRecord pools,
         BackupSettings backup,
         long lastPointNumber,
@@ -46,6 +47,7 @@ public record StoredMetadata(
                     RestoreRecord.RestoredGroupRecord,
                     BackupRecord,
                     PoolsRecord,
+                    ReceiptHoldRecord,
                     CoordinatorNamesRecord,
                     ClusterRecord,
                     GroupRecord,
@@ -71,6 +73,7 @@ public record StoredMetadata(
     public static StoredMetadata decodeEntries(Map<String, byte[]> contents) {
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
         PoolsRecord pools = PoolsRecord.EMPTY;
+        ReceiptHoldRecord receiptHold = ReceiptHoldRecord.NONE;
         BackupRecord backup = new BackupRecord(BackupSettings.NONE, 0);
         RestoreRecord restore = null;
         List<RestoreRecord.RestoredGroupRecord> restoredGroups = new ArrayList<>();
@@ -91,6 +94,7 @@ public record StoredMetadata(
                 case BackupRecord entry -> backup = entry;
                 case RestoreRecord entry -> restore = entry;
                 case RestoreRecord.RestoredGroupRecord entry -> restoredGroups.add(entry);
+                case ReceiptHoldRecord entry -> receiptHold = entry;
                 case PoolsRecord entry -> pools = entry;
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
@@ -116,6 +120,7 @@ public record StoredMetadata(
                 appointments,
                 lostRanges,
                 primaryPins,
+                receiptHold,
                 pools,
                 backup.settings(),
                 backup.lastPointNumber(),

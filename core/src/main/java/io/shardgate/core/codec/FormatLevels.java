@@ -64,6 +64,9 @@ public final class FormatLevels {
     /** The first level at which each side of a committed transaction keeps a receipt. */
     public static final int TRANSACTION_RECEIPTS = 5;
 
+    /** The first level at which a storage node stores the history of its group's clocks. */
+    public static final int CLOCK_HISTORY = 5;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

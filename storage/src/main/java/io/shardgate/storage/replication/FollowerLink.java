@@ -323,6 +323,7 @@ final class FollowerLink {
                 snapshotContent,
                 primary.getExcludedPositionAt(matchIndex));
         sessionDiskId = request.diskId();
+        context.clockHistory().mergeHistory(request.clockHistory(), context.getNanoTime());
         nextIndex = matchIndex + 1;
         retainedIndex = nextIndex;
         sentCommitIndex = 0;
@@ -342,6 +343,9 @@ final class FollowerLink {
         primary.getGroupClock().recordReading(member.nodeId(), ack.clock());
         if (ack.probeId() < 0) {
             primary.getGroupClock().recordProbeReply(member.nodeId(), ack.clock(), startNanos - 1 - ack.probeId());
+            if (primary.getGroupClock().needsProbe(member.nodeId())) {
+                nextClockProbeNanos = context.getNanoTime();
+            }
         }
         window.recordAck(durableIndex, context.getNanoTime());
     }
@@ -387,7 +391,8 @@ final class FollowerLink {
                 route.syncFollower().nodeId().equals(member.nodeId()),
                 sentAsyncFollowerLagging,
                 probeId,
-                probeId < 0 ? context.outvotedClocks().getErrors() : List.of()));
+                probeId < 0 ? context.outvotedClocks().getErrors() : List.of(),
+                probeId < 0 ? context.clockHistory().getHistory(context.getNanoTime()) : null));
         if (!entries.isEmpty()) {
             recordSentEntries(entries);
         }
