@@ -18,7 +18,6 @@ import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads the rows of one snapshot of a shard in paced parts, and then their index. A disputed or damaged store completes none. */
@@ -53,6 +52,9 @@ final class CheckpointUpload extends Upload {
     private @Nullable Source openSource;
     private boolean isReading;
     private long byteCount;
+
+    /** The archive's lane writes it before the callback of that call reads it. */
+    private boolean hasAllParts;
 
     CheckpointUpload(UploadContext context, Peer requester, UploadRequest request, CheckpointContent content) {
         super(context, requester, request);
@@ -155,15 +157,14 @@ final class CheckpointUpload extends Upload {
 
     /** An archive that has returned to an earlier state during the upload may have the last point, but not the first parts. */
     private void writeIndex(CheckpointName name) {
-        AtomicBoolean hasAllParts = new AtomicBoolean();
         writeObject(
                 archive -> {
                     archive.writeIndex(name, new CheckpointIndex(firstKeys));
-                    hasAllParts.set(archive.hasAllParts(name, firstKeys.size()));
+                    hasAllParts = archive.hasAllParts(name, firstKeys.size());
                 },
                 0,
                 () -> {
-                    if (hasAllParts.get()) {
+                    if (hasAllParts) {
                         completeUpload(List.of(
                                 new UploadedRange(name.shardId(), name.sequence(), name.sequence(), byteCount)));
                     } else {
