@@ -53,6 +53,14 @@ class FollowerLagTest {
         assertStopIsRefused(fastFollower, "behind in syncing the log");
     }
 
+    /** No entry has shown the lag before the check, and the members confirm their links before it counts as high. */
+    @Test
+    void stopCheckFindsADiskThatHasJustBecomeSlow() {
+        scenario.runForMillis(10_000);
+        slowFollower.injectLag(0, 0, 5 * SECOND);
+        assertStopIsRefused(fastFollower, "behind in syncing the log");
+    }
+
     @Test
     void shortStallsAndModerateLagLeaveTheGroupHealthy() {
         for (int round = 0; round < 10; round++) {
