@@ -9,6 +9,7 @@ Independent model testers and fixers noted these from reading the code. None has
 | Router | `StoredReplies` keeps a large reply without credit during `TXNVOTES`. |
 | Tests | Random seeds do not kill the mutant `TokenReadBesideDescendant`. Two ported regression tests allow 15.6 s and 18 s for an error, where their originals allowed 6 s and 10 s, and a third needs `group recover`. |
 | Tests | Under another schedule, `LoadSplitTest` failed once (seen, not traced). In 1 of 25 seeds, a scrub outvotes the copy during `DamageScenario.repairFromAlteredStore`, which `DisputeResolutionTest` does not expect. `OperatorRecoveryTest` excuses one `BADTOKEN` of a participant, which is a known issue. |
+| Tests | `RestartSkipTest` does not catch the mutant `MoveWithoutRestartSkip`. |
 
 These arguments that no fix exists await an independent attempt to refute them:
 [processes that are left behind as the coordinators move](bugs/coordinator-returns-to-former-directory.md#after-an-operators-command), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).
