@@ -11,4 +11,4 @@ Independent model testers and fixers noted these from reading the code. None has
 | Tests | Under another schedule, `LoadSplitTest` failed once (seen, not traced). In 1 of 25 seeds, a scrub outvotes the copy during `DamageScenario.repairFromAlteredStore`, which `DisputeResolutionTest` does not expect. `OperatorRecoveryTest` excuses one `BADTOKEN` of a participant, which is a known issue. |
 
 These arguments that no fix exists await an independent attempt to refute them:
-[processes that are left behind as the coordinators move](bugs/coordinator-returns-to-former-directory.md#after-an-operators-command), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).
+the replacement argument for [former coordinators that keep running beside their copies](bugs/coordinator-returns-to-former-directory.md#after-an-operators-command), whose run is also untested, and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).

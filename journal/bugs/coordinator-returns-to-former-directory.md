@@ -55,18 +55,27 @@ each has kept running or continues its complete log. An operator's command needs
 
 Below level 5, and with fewer than three coordinators, the probes carry a second ID for this. With an external ZooKeeper, a restart starts an epoch there anyway.
 
-**Cost.** If most coordinators restart at once while one member is down or blank and another lacks its record, the group waits for the first or for an operator. While two coordinators run 0.3.0, each election counts as such a restart.
+**Cost.** If most coordinators restart at once while one member is down or blank and another lacks its record, the group waits for the first or for an operator.
 A coordinator's restart adds two metadata writes. An election beside a restarted coordinator waits for the third one's answer, and below level 5 for 10 s if that one is dead.
+
+**Open regression.** While even one coordinator runs 0.3.0, an election can count as such a restart. That release stores the epoch without its uptime, so its successor finds no listed process and takes a new uptime ID.
+An independent model tester found this on real processes: one member was down and excluded, and the host with the elected coordinator of 0.3.0 and a follower rebooted. The epoch continued and the primary kept running,
+but the group waited for `group resume`. A build from before this fix took writes 2.8 s after the boot. By reading, the same follows if an upgraded elected coordinator fails and the third runs 0.3.0, whose probes have no process ID.
+Nothing is lost. No fix has been tried, because the wait is a cost of the fix for lost writes. The safe step is to upgrade the coordinators while all members run.
 
 **Limit.** If a follower also returns to its former directory and record, every running process has the input of its restart with the coordinators, beside a dead member. That run must continue, as after
 a power loss with permanent records. The second model found no refutation, so this is a [limit](../../docs/promises.md#for-operators). Each such record must be deleted.
 
-**Still open.** It argued in the same way for two further runs, which nobody has tried to refute:
+**Still open.** The second model argued in the same way for two further runs. The independent tester tried to refute both, by reasoning only:
 
-| The later writes are lost if | The run with the same input |
-|---|---|
-| A forced recovery has given up two members, which still run or have their records | The coordinators have restarted beside a dead member |
-| The former coordinators have kept running, cut off, beside their copies (not tested) | A partition of the coordinators ends, and a follower reboots beside a dead member |
+| The later writes are lost if | The run with the same input | The tester's verdict |
+|---|---|---|
+| A forced recovery has given up two members, which still run or have their records | The coordinators have restarted beside a dead member | Not refuted. Two such members that still run commit without any coordinator, and share no process with the later term. With their records, the input is that of a power loss with permanent records beside a dead member, which must continue. |
+| The former coordinators have kept running beside their copies (not tested) | One follower is dead and excluded, and the other reboots slowly | The first argument was too weak, but the conclusion holds with this run, which the tester supplied |
+
+The first argument for the second row compared a partition of the coordinators that ends while a follower reboots beside a dead member. No promise requires that those three faults resume, so a coordinator could take
+a new uptime ID after it has lost its quorum. That does not help if the former coordinators keep their quorum and reach the primary, which has excluded one follower. The copies run `group resume` with both followers, and the
+follower that was not excluded then returns on a disk from the time of the cut, without a record. The former coordinators have the input of the run in the table, which is promised to continue.
 
 **Tests.** `FormerCoordinatorHostsTest` at levels 5 and 4, of which `deletionOfTheCoordinatorsRecordsStopsAFollowerThatReturnsWithItsOwn` is the safe way, and `twoMembersThatARecoveryHasGivenUpDoNotServe` is expected to fail. `WitnessedSessionTest`, `MemberContinuityTest` and
-`ExternalEnsembleEpochTest` check the uptime ID, and `metadata_epoch.toml` has nine mutants.
+`ExternalEnsembleEpochTest` check the uptime ID, and `metadata_epoch.toml` has nine mutants. `ElectionDuringUpgradeTest.rebootBesideADeadMemberNeedsNoOperator` is expected to fail; the other tests of that class check the safe step and `group resume`.

@@ -138,6 +138,13 @@ public final class MetadataEnsemble {
         };
     }
 
+    /** Stores the epoch without its uptime, as an elected coordinator of release 0.3.0 does. A running leader stores the uptime again. */
+    public void eraseUptime() {
+        MetadataEpoch epoch = new MetadataEpoch(getEpochId(), version.epoch.witnessIds());
+        version = new MetadataVersion(++writeCount, epoch, version);
+        checker.recordEffect(version);
+    }
+
     void eraseRecord(Host host) {
         epochs.eraseRecord(host.getAddress());
         witnesses.eraseRecord(host.getAddress());
