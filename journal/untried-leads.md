@@ -12,4 +12,4 @@ Independent model testers and fixers noted these from reading the code. None has
 | Tests | `RestartSkipTest` does not catch the mutant `MoveWithoutRestartSkip`. |
 
 These arguments that no fix exists await an independent attempt to refute them:
-[processes that are left behind as the coordinators move](bugs/coordinator-returns-to-former-directory.md#after-an-operators-command), and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).
+the replacement argument for [former coordinators that keep running beside their copies](bugs/coordinator-returns-to-former-directory.md#after-an-operators-command), whose run is also untested, and [the entries that earlier libraries evict](bugs/evicted-entry-hides-lost-write.md).
