@@ -11,6 +11,9 @@ history. On a busy shard, that was the gap after the recovery, which hid that th
 shard that the point before the time lacks counts too. Sequences of different shards have no order, so any later write of the player is enough. A time between the recovery and the repair is not refused: the archive
 cannot tell a repair from another write, and the runbook says so.
 
-**Cost.** Nearly every player's restore across a forced recovery of any group needs `--allow-incomplete-history`.
+**Third fix.** A further independent model tester did the same while a third group was down: the points then keep the recovered shard's former chain. The restore now waits for a consistent point with the player's
+last write, and otherwise counts that as missing history.
 
-**Tests.** `TagHistoryTest.writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade`, `writeAfterAForcedRecoveryOfAnotherShardMayUndoThisSideOfATrade` and `laterGapDoesNotHideARestoredLoss`.
+**Cost.** While any group is down, a player's restore waits for up to 90 s, and needs `--allow-incomplete-history`. Nearly every player's restore across a forced recovery of any group needs `--allow-incomplete-history`.
+
+**Tests.** `TagHistoryTest.writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade`, `writeAfterAForcedRecoveryOfAnotherShardMayUndoThisSideOfATrade`, `onlyAConsistentPointShowsTheLossesOfOtherShardsBeforeALaterWrite` and `laterGapDoesNotHideARestoredLoss`.

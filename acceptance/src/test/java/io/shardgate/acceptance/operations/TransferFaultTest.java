@@ -462,6 +462,24 @@ class TransferFaultTest {
     }
 
     @Test
+    void followFailsIfAReplicaThatItCouldNotVerifyIsPromoted() throws IOException {
+        try (ValkeyServer replica = new ValkeyServer(directory)) {
+            synchronizeReplica(replica);
+            replica.getClient().aclSetUser("default", "-info");
+            try (RunningCommand command = startTransfer(
+                    routerPort, "import", formatUrl(valkey.getPort()), "--follow", "--allow-temporary-fence")) {
+                await().atMost(WAIT_TIMEOUT)
+                        .untilAsserted(() -> assertThat(command.readOutput()).contains("Following the source"));
+                replica.getClient().aclSetUser("default", "+info");
+                replica.getClient().replicaofNoOne();
+                source.configSet("min-replicas-to-write", "1000");
+
+                command.waitForExit().assertFailure(HOST + ":" + replica.getPort(), "does not replicate");
+            }
+        }
+    }
+
+    @Test
     void followCopiesNothingIfTheSourceCannotSaveItsSettings() throws IOException {
         source.set("gold", "1");
         source.configSet("min-replicas-to-write", "1000");

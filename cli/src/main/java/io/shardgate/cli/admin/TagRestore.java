@@ -78,6 +78,10 @@ final class TagRestore extends RouterSelection {
                 causes.add("the archive has not reached sequence=" + live.getSequence() + " of shardId="
                         + live.getShardId() + "; 'backup status' tells why");
             }
+            if (!history.hasConsistentEnd()) {
+                causes.add("no consistent restore point follows the tag's last write, so the archive may lack a forced"
+                        + " recovery of another group; 'backup status' tells why");
+            }
             checkHistory(causes, report);
             report.setLossFilter(history::isLost);
             report.flushLists();
@@ -124,7 +128,8 @@ final class TagRestore extends RouterSelection {
     private static boolean waitForHistory(ClusterArchive archive, TagHistory history, LiveTag live) throws IOException {
         Deadline deadline = new Deadline(computeNextPointTimeout(archive.listPoints()), POLL_INTERVAL);
         history.readNewPoints();
-        while (!history.hasReached(live.getShardId(), live.getSequence()) && deadline.waitForRetry()) {
+        while (!(history.hasReached(live.getShardId(), live.getSequence()) && history.hasConsistentEnd())
+                && deadline.waitForRetry()) {
             ProgressLine.TERMINAL.showText("Waiting for a restore point with the latest writes");
             history.readNewPoints();
         }

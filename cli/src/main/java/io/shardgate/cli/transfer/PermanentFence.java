@@ -83,7 +83,9 @@ final class PermanentFence {
                 // Behind address translation, the address may be that of an unrelated server.
                 if (!ServerIdentity.isReplica(info)
                         || !info.getOrDefault("master_replid", "").equals(sourceInfo.get("master_replid"))) {
-                    if (verifiedAddresses.contains(address)) {
+                    // A promoted server keeps its former primary's replication ID as its second one.
+                    if (verifiedAddresses.contains(address)
+                            || info.getOrDefault("master_replid2", "").equals(sourceInfo.get("master_replid"))) {
                         promotedAddresses.add(address);
                     }
                     throw new CliException("that server does not replicate the source, and may have other writes");
@@ -102,8 +104,8 @@ final class PermanentFence {
         if (!promotedAddresses.isEmpty()) {
             // A later fence cannot undo those writes, so allowsTemporaryFence does not apply.
             throw new CliException(
-                    "every key of the source was copied, but each of replicas=" + promotedAddresses
-                            + " does not replicate it any longer, and may have other writes; repeat the import from the present primary");
+                    "each of replicas=" + promotedAddresses
+                            + " does not replicate the source any longer, and may have other writes; repeat the import from the present primary");
         }
         return failures;
     }

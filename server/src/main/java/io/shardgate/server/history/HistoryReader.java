@@ -71,6 +71,9 @@ public final class HistoryReader {
     /** The time of the last consistent point that was read, or 0. Any other kind of point may lag behind its time in a shard. */
     private long consistentMillis;
 
+    /** The number of the last consistent point that this reader has read itself, or 0. */
+    private long consistentNumber;
+
     /** The latest end of any cut so far, which differs from that of the last one if a coordinator's clock was wrong. */
     private long latestMillis;
 
@@ -245,6 +248,10 @@ public final class HistoryReader {
         return consistentMillis;
     }
 
+    long getConsistentNumber() {
+        return consistentNumber;
+    }
+
     RestorePoint getLastPoint() {
         return historyPoint;
     }
@@ -310,6 +317,7 @@ public final class HistoryReader {
         lastName = name;
         if (name.isConsistent()) {
             consistentMillis = name.timeMillis();
+            consistentNumber = name.number();
             deliveredHomes = new DeliveredHomes();
         }
     }

@@ -47,6 +47,7 @@ public final class TagHistory implements HistoryReader.Listener {
     private final List<SequenceRange> lostRanges = new ArrayList<>();
     private boolean hasLaterWrite;
     private long lastLaterSequence;
+    private long lastLaterPointNumber;
     private @Nullable String laterGap;
     private List<String> laterConflicts = List.of();
 
@@ -90,6 +91,11 @@ public final class TagHistory implements HistoryReader.Listener {
     /** Returns whether the points that were read reach {@code sequence} of {@code shardId}, which has the tag. */
     public boolean hasReached(int shardId, long sequence) {
         return reader.getSequence(shardId) >= sequence;
+    }
+
+    /** Returns whether a consistent point has the tag's later writes. Any other point may lack another shard's forced recovery before them. */
+    public boolean hasConsistentEnd() {
+        return reader.getConsistentNumber() >= lastLaterPointNumber;
     }
 
     /** Returns each reason for which the later writes may not name every trade whose sides a restore separates. */
@@ -205,6 +211,7 @@ public final class TagHistory implements HistoryReader.Listener {
                 clockCheck.checkLaterWrite(entry);
             }
             lastLaterSequence = entry.sequence();
+            lastLaterPointNumber = position.pointNumber();
             laterWriteListener.accept(sides.addSharingTags(position, write));
         }
     }

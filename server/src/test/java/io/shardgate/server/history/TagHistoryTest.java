@@ -197,6 +197,21 @@ class TagHistoryTest {
     }
 
     @Test
+    void onlyAConsistentPointShowsTheLossesOfOtherShardsBeforeALaterWrite() throws IOException {
+        shard.writePoint(20_000);
+        shard.runWrite(21_000, "DEL {ann}");
+        shard.writeInconsistentPoint(30_000);
+        TagHistory history = readHistory(15_000);
+        assertThat(history.hasConsistentEnd()).isFalse();
+
+        shard.writePoint(40_000);
+        shard.writeInconsistentPoint(50_000);
+        history.readNewPoints();
+
+        assertThat(history.hasConsistentEnd()).isTrue();
+    }
+
+    @Test
     void liveWriteInTheLostRangeOfACopyIsNotLost() throws IOException {
         shard.writePoint(20_000);
         shard.writeChains(30_000, new ShardChain(0, 100, 100, List.of(new SequenceRange(2, 2, 99)), null, 0));
