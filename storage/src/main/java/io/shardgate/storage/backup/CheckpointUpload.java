@@ -53,6 +53,9 @@ final class CheckpointUpload extends Upload {
     private boolean isReading;
     private long byteCount;
 
+    /** The archive's lane writes it before the callback of that call reads it. */
+    private boolean hasAllParts;
+
     CheckpointUpload(UploadContext context, Peer requester, UploadRequest request, CheckpointContent content) {
         super(context, requester, request);
         this.content = content;
@@ -136,11 +139,7 @@ final class CheckpointUpload extends Upload {
     private void writePart(Source source, Part part, long startNanos) {
         CheckpointName name = source.name();
         if (part.rows.isEmpty()) {
-            writeObject(
-                    archive -> archive.writeIndex(name, new CheckpointIndex(firstKeys)),
-                    0,
-                    () -> completeUpload(
-                            List.of(new UploadedRange(name.shardId(), name.sequence(), name.sequence(), byteCount))));
+            writeIndex(name);
             return;
         }
         int partIndex = firstKeys.size();
@@ -154,6 +153,24 @@ final class CheckpointUpload extends Upload {
                 part.byteCount,
                 () -> scheduleStep(
                         Math.max(0, nextNanos - context.node().getNanoTime()), () -> readPart(source, nextKey)));
+    }
+
+    /** An archive that has returned to an earlier state during the upload may have the last point, but not the first parts. */
+    private void writeIndex(CheckpointName name) {
+        writeObject(
+                archive -> {
+                    archive.writeIndex(name, new CheckpointIndex(firstKeys));
+                    hasAllParts = archive.hasAllParts(name, firstKeys.size());
+                },
+                0,
+                () -> {
+                    if (hasAllParts) {
+                        completeUpload(List.of(
+                                new UploadedRange(name.shardId(), name.sequence(), name.sequence(), byteCount)));
+                    } else {
+                        failUpload("the archive has lost a part of the checkpoint of shardId=" + name.shardId());
+                    }
+                });
     }
 
     private @Nullable ShardReplica findIntactReplica() {
