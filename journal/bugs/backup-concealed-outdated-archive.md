@@ -13,5 +13,6 @@ Keeping the number in memory was rejected, because a failure of the file server 
 
 **Test.** `BackupContinuityTest.pointsThatAnOutdatedArchiveLacksStayMissing`.
 
-**A regression of the fix.** A model tester found that `changes --after` refused each position in the first point after the missing ones, because it needed a point with the preceding number. The reader now begins at the last
-unexpired point before them. It cannot repeat the earlier reader's order, so it skips only the writes of the position's shard, and may repeat others (`HistoryReaderTest.resumedReaderContinuesInTheFirstPointAfterMissingPoints`).
+**A regression of the fix (open).** An independent model tester found that `changes --after` refuses each position in the first point after the missing ones, because it needs a point with the preceding number. It omits nothing.
+An attempt began at the last unexpired point before them (5bd675f8). With it, 53 of 15,000 random seeds failed `ReadableFeed`, so it was undone.
+`HistoryReaderTest.resumedReaderContinuesInTheFirstPointAfterMissingPoints` is expected to fail.

@@ -153,8 +153,8 @@ public final class HistoryReader {
     }
 
     /**
-     * Continues the reader that has delivered {@code position}. That one has read some point with the preceding number, if the
-     * archive had any, but not necessarily each. Returns null if those points have expired, or {@code position} is not in this archive.
+     * Continues the reader that has delivered {@code position}. That one has read some point with the preceding number, but not
+     * necessarily each. Returns null if those points have expired, or are not in this archive.
      */
     public static @Nullable HistoryReader resumeAfterWrite(
             ClusterArchive archive,
@@ -171,7 +171,7 @@ public final class HistoryReader {
         PointName positionName = names.get(earlierNames.size());
         // Which shards wait depends on every point since the last consistent one.
         boolean mayWait = tag == null && (position.isMerged() || !positionName.isConsistent());
-        long baseNumber = findBaseNumber(archive, earlierNames, position.pointNumber(), mayWait);
+        long baseNumber = findBaseNumber(earlierNames, position.pointNumber(), mayWait);
         List<PointName> baseNames = earlierNames.stream()
                 .filter(name -> name.number() == baseNumber)
                 .toList();
@@ -198,15 +198,9 @@ public final class HistoryReader {
     }
 
     /** If the first number was used twice, the reader has begun at the earlier of those points. */
-    private static long findBaseNumber(
-            ClusterArchive archive, List<PointName> earlierNames, long positionNumber, boolean needsConsistency)
-            throws IOException {
+    private static long findBaseNumber(List<PointName> earlierNames, long positionNumber, boolean needsConsistency) {
         long baseNumber = positionNumber - 1;
         for (PointName name : earlierNames.reversed()) {
-            if (name.number() < baseNumber && name.number() >= archive.readFirstKeptNumber()) {
-                // The point with baseNumber is missing. An earlier base can only repeat writes.
-                baseNumber = name.number();
-            }
             if (needsConsistency && name.number() == baseNumber && !name.isConsistent()) {
                 baseNumber--;
             }

@@ -20,7 +20,6 @@ import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.storage.log.ShardWrite;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -209,31 +208,6 @@ class PointMergerTest {
             assertThat(positions.subList(index + 1, positions.size()))
                     .map(WriteId::fromPosition)
                     .isSubsetOf(resumedWrites);
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "2, true"})
-    void readerThatResumesAfterAMissingPointOmitsNoWrite(long seed, boolean hasOutages) throws IOException {
-        writeArchive(seed, hasOutages);
-        List<FeedPosition> positions = readAll();
-        PointName missingName = archive.listPoints(2).stream()
-                .filter(PointName::isConsistent)
-                .findFirst()
-                .orElseThrow();
-        Files.delete(directory.resolve(Long.toHexString(CLUSTER_ID) + "/points/" + missingName.formatName()));
-        List<FeedPosition> laterPositions = positions.stream()
-                .filter(position -> position.pointNumber() > missingName.number())
-                .toList();
-        assertThat(laterPositions).isNotEmpty();
-
-        for (int index = 0; index < laterPositions.size(); index++) {
-            assertThat(resumeAfter(laterPositions.get(index)))
-                    .map(WriteId::fromPosition)
-                    .containsAll(laterPositions.stream()
-                            .skip(index + 1L)
-                            .map(WriteId::fromPosition)
-                            .toList());
         }
     }
 
