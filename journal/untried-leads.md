@@ -13,6 +13,7 @@ Independent model testers and fixers noted these from reading the code. None has
 | Tests | In a run of all 817 mutants at 63aca984, `ForgetDiscardedFragments` and `RefuseRetryOfKeptWrite` were not caught, and `RefuseRetryWithLowSpace` and `OmitEntryOfPart` did not compile, which `--check` does not detect. |
 | Tests | Seed 9200453 at 1b4d340d closes a store with an open snapshot. By the code, `ReceiptService.readRows` leaves one open if the store is damaged before its read; a real store releases it on closing. |
 | Tests | At a load average of 170, `CommandLimitsConcurrentCollectorTest` once got no reply within two minutes on one of many connections (seen, not traced). Equal concurrent draws of `HRANDFIELD` each run, which may be the cause. |
+| Tests | In `InProcessClusterTest`, a coordinator twice closed the connection of an admin request in a test that restarts it (seen, not traced). The test now resends that request, as the CLI does. |
 | TLS | A chain with an expired intermediate under the trusted root and a valid one under another root may pass the check at the start, and then fail each connection. |
 | Receipts | After lost metadata with an absent group, receipts may expire after 5 minutes instead of 30. |
 | Requests | 300 small trades on the same 16 keys committed about 3 per second on a busy host, and `HGETDEL` of a million names took 43 s (seen, not traced). |

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -357,6 +358,8 @@ class InProcessClusterTest {
         AdminRequest request = new AdminRequest(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), command);
         AdminResult result = await().atMost(TIMEOUT)
                 .pollDelay(Duration.ZERO)
+                // As the CLI does, this resends the request with its ID after a close.
+                .ignoreExceptionsMatching(exception -> exception.getCause() instanceof ClosedChannelException)
                 .until(
                         () -> ((AdminReply) adminClient.sendRequest(
                                         getAddress("coordinator").toString(), request, TIMEOUT))
