@@ -14,6 +14,9 @@ cannot tell a repair from another write, and the runbook says so.
 **Third fix.** A further independent model tester did the same while a third group was down: the points then keep the recovered shard's former chain. The restore now waits for a consistent point with the player's
 last write, and otherwise counts that as missing history.
 
+**Third fix.** Another such tester showed the same after a split that followed the point before the time: the player's shard in that point is the parent, so the other child's loss counted as the player's own, and
+was skipped. Only the player's shard in the last point is skipped now.
+
 **Cost.** While any group is down, a player's restore waits for up to 90 s, and needs `--allow-incomplete-history`. Nearly every player's restore across a forced recovery of any group needs `--allow-incomplete-history`.
 
-**Tests.** `TagHistoryTest.writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade`, `writeAfterAForcedRecoveryOfAnotherShardMayUndoThisSideOfATrade`, `onlyAConsistentPointShowsTheLossesOfOtherShardsBeforeALaterWrite` and `laterGapDoesNotHideARestoredLoss`.
+**Tests.** `TagHistoryTest.writeAfterAForcedRecoveryMayRepairAnUnarchivedTrade`, `writeAfterAForcedRecoveryOfAnotherShardMayUndoThisSideOfATrade`, `forcedRecoveryOfTheOtherChildOfASplitCountsAsAnotherShards`, `onlyAConsistentPointShowsTheLossesOfOtherShardsBeforeALaterWrite` and `laterGapDoesNotHideARestoredLoss`.

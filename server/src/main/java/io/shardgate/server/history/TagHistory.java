@@ -135,8 +135,10 @@ public final class TagHistory implements HistoryReader.Listener {
     }
 
     private Optional<String> findLossOfOtherShard() {
-        return reader.getLastPoint().shards().stream()
-                .filter(chain -> !ShardIds.haveCommonSlots(chain.shardId(), baseChain.shardId()))
+        RestorePoint lastPoint = reader.getLastPoint();
+        Optional<ShardChain> tagChain = lastPoint.findChainOfKey(archive.clusterId(), tag.createKey());
+        return lastPoint.shards().stream()
+                .filter(chain -> !tagChain.equals(Optional.of(chain)))
                 .flatMap(chain -> chain.lostRanges().stream()
                         .filter(range -> !range.isRestart() && !isInBasePoint(chain.shardId(), range))
                         .map(range -> "shardId=" + chain.shardId() + " has since lost its writes from sequence="

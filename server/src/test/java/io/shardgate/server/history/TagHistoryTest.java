@@ -14,6 +14,7 @@ import io.shardgate.commands.transaction.TransactionRows;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -209,6 +210,23 @@ class TagHistoryTest {
         history.readNewPoints();
 
         assertThat(history.hasConsistentEnd()).isTrue();
+    }
+
+    @Test
+    void forcedRecoveryOfTheOtherChildOfASplitCountsAsAnotherShards() throws IOException {
+        shard.runWrite(16_000, "DEL {ann}");
+        shard.writePoint(20_000);
+        int tagChildIndex = Slots.computeSlot("{ann}".getBytes(UTF_8)) * 2 / Slots.SLOT_COUNT;
+        int siblingId = ShardIds.getChildId(0, 1 - tagChildIndex);
+        shard.writeChains(
+                30_000,
+                new ShardChain(ShardIds.getChildId(0, tagChildIndex), 2, 2, List.of(), null, 0),
+                new ShardChain(siblingId, 100, 100, List.of(new SequenceRange(11, 11, 99)), null, 0));
+
+        assertThat(readHistory(15_000).findPossibleRepair())
+                .get()
+                .asString()
+                .contains("shardId=" + siblingId, "from sequence=11");
     }
 
     @Test
