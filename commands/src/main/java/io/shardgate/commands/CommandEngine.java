@@ -180,7 +180,7 @@ public final class CommandEngine {
     }
 
     private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
-        return new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), Arrays.hashCode(request.requestId));
+        return new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), request.randomSeed);
     }
 
     private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) {

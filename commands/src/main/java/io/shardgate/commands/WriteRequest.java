@@ -3,6 +3,7 @@ package io.shardgate.commands;
 import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.keyspace.ChunkedValue;
 import io.shardgate.commands.keyspace.KeyLock;
+import io.shardgate.commands.keyspace.SipHash;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A write that may be executed several times, by one thread at a time, and what its earlier executions have computed. */
 public final class WriteRequest {
     final byte[] requestId;
+    final long randomSeed;
     List<ChunkedValue> chunkedValues = List.of();
     boolean lacksStartTime;
 
@@ -27,7 +29,13 @@ public final class WriteRequest {
     private boolean usesReceipts;
 
     public WriteRequest(byte[] requestId, byte[][] arguments) {
+        this(requestId, arguments, 0);
+    }
+
+    /** {@code nonce} varies the write's random samples. A caller chooses {@code requestId}, and may use it for many hash tags. */
+    public WriteRequest(byte[] requestId, byte[][] arguments, long nonce) {
         this.requestId = requestId;
+        randomSeed = SipHash.computeHash(nonce, requestId);
         this.arguments = arguments;
     }
 

@@ -143,7 +143,8 @@ public final class StorageRequest {
 
     WriteRequest getWriteRequest() {
         if (writeRequest == null) {
-            writeRequest = new WriteRequest(requireNonNull(request.requestId()), request.arguments());
+            writeRequest = new WriteRequest(
+                    requireNonNull(request.requestId()), request.arguments(), readNanos + request.callId());
         }
         return writeRequest;
     }
