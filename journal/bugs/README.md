@@ -74,6 +74,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Copies of a reply ended a router](reply-copies.md)
 - [`HRANDFIELD` with `WITHVALUES` in a transaction ended a router](flattened-pairs-end-router.md)
 - [The validation of read-only transactions ended a router](read-validation-without-credit.md)
+- [A write's `HRANDFIELD` depended only on its request ID](sample-depended-on-request-id.md)
 - [A resent pipeline read the state after its own write](resent-read-before-write.md)
 - [Resent reads of a million fields ended a router](resent-reads-ended-router.md)
 - [`AUTH` after `RESET` closed a used connection](reset-closed-used-connection.md)

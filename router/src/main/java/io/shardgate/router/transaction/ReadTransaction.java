@@ -40,7 +40,7 @@ final class ReadTransaction {
     private final TransactionPlan plan;
     private final Consumer<CallResult> callback;
 
-    /** The credit for the validation commands, which the transaction holds until its end. */
+    /** The credit for the validation commands of the present attempt. */
     private long reservedBytes;
 
     /** Rises when a group refuses the locks, for its space or its format level. */
@@ -49,10 +49,7 @@ final class ReadTransaction {
     ReadTransaction(Attempts attempts, Consumer<CallResult> callback) {
         this.attempts = attempts;
         this.callback = result -> {
-            if (reservedBytes > 0) {
-                requireNonNull(attempts.request.origin()).credit().getAccount().addBytes(-reservedBytes);
-                reservedBytes = 0;
-            }
+            releaseCredit();
             callback.accept(result);
         };
         plan = attempts.plan;
@@ -61,34 +58,71 @@ final class ReadTransaction {
         }
     }
 
-    /** Starts once there is credit for the validation commands. A {@code CALL} cannot wait for that. */
-    void startTransaction() {
+    void startAttempt() {
+        if (attempts.getRetryCount() >= firstLockingRetry) {
+            attempts.prepareParts(0, this::handleVotes);
+        } else {
+            readParts(plan.parts()::get, true, this::validateWithCredit);
+        }
+    }
+
+    private void retryAttempt() {
+        releaseCredit();
+        attempts.scheduleRetry(false, this::startAttempt);
+    }
+
+    /**
+     * The credit counts for no group, so it is reserved only after every part has answered. Without it, the transaction frees the replies,
+     * and reads again once it has the credit. A {@code CALL} cannot wait for that.
+     */
+    private void validateWithCredit(List<CallResult> reads) {
         RequestOrigin origin = attempts.request.origin();
         long validationBytes = plan.parts().stream()
                 .flatMap(ReadTransaction::streamDistinctKeys)
                 .mapToLong(key -> VALIDATION_STEP_BYTES + key.length)
                 .sum();
-        if (origin == null || validationBytes <= CreditAccount.ALLOWANCE_BYTES) {
-            startAttempt();
-        } else if (!startWithCredit(origin.credit(), validationBytes)) {
-            if (attempts.request.isOrdered()) {
-                origin.credit().awaitAdmission(() -> {
-                    attempts.recordWait();
-                    return startWithCredit(origin.credit(), validationBytes);
-                });
-            } else {
-                callback.accept(NO_CREDIT);
-            }
+        if (origin == null
+                || validationBytes <= CreditAccount.ALLOWANCE_BYTES
+                || reservedBytes > 0
+                || reserveCredit(origin.credit(), validationBytes)) {
+            validateReads(reads);
+            return;
+        }
+        // The listener refers to the replies.
+        attempts.retained.setDropListener(() -> {});
+        attempts.releaseResults();
+        if (startWithCredit(origin.credit(), validationBytes)) {
+            return;
+        }
+        if (attempts.request.isOrdered()) {
+            origin.credit().awaitAdmission(() -> {
+                attempts.recordWait();
+                return startWithCredit(origin.credit(), validationBytes);
+            });
+        } else {
+            callback.accept(NO_CREDIT);
         }
     }
 
     private boolean startWithCredit(RequestCredit credit, long validationBytes) {
-        boolean isReserved = credit.reserveForGroup(validationBytes, attempts.getGroupId(0), false);
+        boolean isReserved = reserveCredit(credit, validationBytes);
         if (isReserved) {
-            reservedBytes = validationBytes;
             startAttempt();
         }
         return isReserved;
+    }
+
+    private boolean reserveCredit(RequestCredit credit, long validationBytes) {
+        boolean isReserved = credit.reserveForGroup(validationBytes, attempts.getGroupId(0), false);
+        reservedBytes = isReserved ? validationBytes : 0;
+        return isReserved;
+    }
+
+    private void releaseCredit() {
+        if (reservedBytes > 0) {
+            requireNonNull(attempts.request.origin()).credit().getAccount().addBytes(-reservedBytes);
+            reservedBytes = 0;
+        }
     }
 
     private static Stream<byte[]> streamDistinctKeys(DataCommand part) {
@@ -96,20 +130,12 @@ final class ReadTransaction {
         return part.getKeys().stream().filter(key -> seenKeys.add(ByteBuffer.wrap(key)));
     }
 
-    private void startAttempt() {
-        if (attempts.getRetryCount() >= firstLockingRetry) {
-            attempts.prepareParts(0, this::handleVotes);
-        } else {
-            readParts(plan.parts()::get, true, this::validateReads);
-        }
-    }
-
     private void validateReads(List<CallResult> reads) {
         readParts(partIndex -> createValidation(partIndex, reads.get(partIndex).sequence()), false, validations -> {
             if (validations.stream().allMatch(result -> Arrays.equals(result.reply(), RespValues.EMPTY_ARRAY))) {
                 completeTransaction(reads, validations.getFirst());
             } else {
-                attempts.scheduleRetry(false, this::startAttempt);
+                retryAttempt();
             }
         });
     }
@@ -141,7 +167,7 @@ final class ReadTransaction {
                         .ifPresentOrElse(callback, () -> {
                             attempts.retained.endWait();
                             if (attempts.retained.isDropped()) {
-                                attempts.scheduleRetry(false, this::startAttempt);
+                                retryAttempt();
                             } else {
                                 resultHandler.accept(List.of(results));
                             }

@@ -58,7 +58,7 @@ public final class Transactions {
             new WriteTransaction(attempts, storedReplies, completion).startAttempt();
         } else {
             context.metrics().readCounter().accept(1);
-            new ReadTransaction(attempts, completion).startTransaction();
+            new ReadTransaction(attempts, completion).startAttempt();
         }
     }
 

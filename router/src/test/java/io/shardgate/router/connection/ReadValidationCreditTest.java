@@ -25,10 +25,26 @@ class ReadValidationCreditTest {
     private final RecordingClient client = new RecordingClient(fixture.router, pool);
 
     @Test
-    void orderedReadWaitsForTheCreditOfItsValidation() {
-        CreditAccount holder = ManualOwner.exhaustPool(pool);
+    void readHoldsNoCreditForItsValidationWhileAPartIsUnanswered() {
         client.sendCommands(MANY_KEYS_READ);
-        assertThat(fixture.takeRequests()).isEmpty();
+        fixture.environment.advanceMillis(10);
+        List<SentMessage<DataRequest>> reads = fixture.takeRequests();
+        fixture.sendReply(reads.getFirst(), PART_REPLY, 5);
+        client.serviceConnection();
+        long waitingBytes = pool.getGrantedBytes();
+
+        fixture.sendReply(reads.getLast(), PART_REPLY, 5);
+        client.serviceConnection();
+
+        assertThat(waitingBytes).isLessThan(100L * KEY_COUNT);
+        assertThat(pool.getGrantedBytes()).isGreaterThan(waitingBytes + 300L * KEY_COUNT);
+    }
+
+    @Test
+    void orderedReadWaitsForTheCreditOfItsValidation() {
+        client.sendCommands(MANY_KEYS_READ);
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        assertThat(answerReads()).isEmpty();
 
         holder.closeAccount();
         client.serviceConnection();
@@ -47,8 +63,10 @@ class ReadValidationCreditTest {
         RecordingClient caller = new RecordingClient(fixture.router, new CreditPool(512 << 10));
         caller.sendCommands("MULTIPLEX TRANSACTIONS");
 
-        assertThat(caller.sendCommands("CALL 1 -1 0  " + MANY_KEYS_READ)).contains("-TRYAGAIN");
-        assertThat(fixture.takeRequests()).isEmpty();
+        caller.sendCommands("CALL 1 -1 0  " + MANY_KEYS_READ);
+
+        assertThat(answerReads()).isEmpty();
+        assertThat(caller.takeOutput()).contains("-TRYAGAIN", "validate the keys");
     }
 
     @Test
