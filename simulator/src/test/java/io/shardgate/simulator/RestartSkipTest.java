@@ -102,6 +102,23 @@ class RestartSkipTest extends BackupFixture {
         assertRestoresDiffer(() -> moveShard(1));
     }
 
+    /** A target of release 0.3.0 ignores {@link HandoffNotice#restartSequence}, and continues after the handoff's sequence. */
+    @Test
+    void sourceSkipsLostSequencesBeforeItsHandoff() {
+        long lostSequence = RecoveryFixture.getSequence(writeValue().token());
+        restoreBackup(backup);
+        List<Long> handoffSequences = new ArrayList<>();
+        cluster.getNetwork().addObserver(envelope -> {
+            if (envelope.message() instanceof HandoffNotice notice) {
+                handoffSequences.add(notice.sequence());
+            }
+        });
+
+        moveShard(1);
+
+        assertThat(handoffSequences).isNotEmpty().allMatch(sequence -> sequence > lostSequence);
+    }
+
     @ParameterizedTest
     @ValueSource(
             classes = {

@@ -315,6 +315,19 @@ class TradeRecoveryTest extends RecoveryFixture {
         assertThat(readValue(runOrder())).isEqualTo("1");
     }
 
+    /** A library without {@code TRANSACTIONS} gets an open-ended entry for a duplicate. */
+    @Test
+    void earlierLibrarysRetryOfAKeptWriteGetsAnEntryThatIsAccepted() {
+        runOrder();
+        loseWrite(this::incrementCounter);
+        assertThat(scenario.runCommand("INCR", key)).hasToString("2");
+
+        long entry = getNewEntry(runCall("MULTIPLEX POOLS", "-1 0 order INCR " + key));
+
+        assertThat(FoldedSequences.isFolded(entry)).as("the entry is folded").isTrue();
+        assertThat(runCall("MULTIPLEX POOLS", entry + " 0  GET " + key).getElement(2)).hasToString("2");
+    }
+
     @Test
     void mergedTokenIsRefusedIfTheWriteOfOneBranchWasLost() {
         String token = loseWrite(() ->

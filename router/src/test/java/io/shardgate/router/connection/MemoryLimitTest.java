@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.protocol.RespWriter;
@@ -145,6 +146,18 @@ class MemoryLimitTest {
         }
 
         fixture.reportOutageForMillis(3_000);
+
+        assertThat(client.takeOutput()).startsWith("-TIMEOUT");
+    }
+
+    /** The pool has credit for the reply, so the router resends the write. */
+    @Test
+    void neverReportsAnExecutedWriteAsNotAppliedIfItsResendIsRefused() {
+        client.sendCommands("TXN 2 INCR {b}c 2 GET b");
+        fixture.router.handleDiscardedReply(fixture.takeOnlyRequest().message().callId(), 1 << 20);
+        fixture.environment.advanceMillis(100);
+
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.NO_SPACE);
 
         assertThat(client.takeOutput()).startsWith("-TIMEOUT");
     }
