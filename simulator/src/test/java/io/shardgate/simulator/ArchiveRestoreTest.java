@@ -154,6 +154,8 @@ class ArchiveRestoreTest {
         long epochIdAtLoss = 0;
         for (int step = 0; step < 20; step++) {
             target.runForMillis(random.nextInt(600));
+            // A group that has failed over confirms a later epoch without an operator.
+            isPrimaryLost &= target.cluster.findPrimary(1) == null;
             if (step == diskLossStep) {
                 StorageHost host = random.chooseElement(target.cluster.getGroupHosts(1));
                 isPrimaryLost = host.equals(target.cluster.findPrimary(1));

@@ -10,8 +10,11 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FormatNotice;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -167,6 +170,11 @@ class FormatLevelTest {
                         .filter(host -> !host.isRunning())
                         .count()
                 >= unaidedCount);
+        List<Envelope> groupChanges = scenario.recordMessages(hasType(JoinGrant.class)
+                .or(hasType(ListFence.class))
+                .or(hasType(Fence.class))
+                .or(hasType(Appoint.class)));
+        scenario.runForMillis(20_000);
         // Without metadata, the last one hears the members only once it is elected, which needs a second witness.
         List<Host> remainingHosts = new ArrayList<>(cluster.getCoordinators());
         scenario.runUntil(() -> {
@@ -174,6 +182,7 @@ class FormatLevelTest {
             cluster.getCoordinators().forEach(Host::startProcess);
             return remainingHosts.isEmpty();
         });
+        assertThat(groupChanges).as("the last coordinator's changes of groups").isEmpty();
     }
 
     @Test

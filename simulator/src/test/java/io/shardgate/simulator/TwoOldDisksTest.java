@@ -108,6 +108,35 @@ class TwoOldDisksTest extends RecoveryFixture {
         loseWriteAfterReadmission(getThirdMemberFault(isRestarted), isNewEpoch);
         long lastIndex = thirdMember.getImage().getLastLogIndex();
         resumeWithoutLostWrite(depositCount);
+
+        assertThirdMemberKeepsItsLog(lastIndex);
+    }
+
+    /** The coordinators keep running, but miss the readmission and the write, so the old disks resume without an operator. */
+    @ParameterizedTest
+    @CsvSource({"1,true", "100,true", "1,false", "100,false"})
+    void lossIsReportedAfterAResumptionWithoutAnOperator(int depositCount, boolean isRestarted) {
+        Runnable rollback = excludeThirdMemberAndPrepareRollback();
+        Fault partition = scenario.network.dropMessages(
+                envelope -> scenario.cluster.getCoordinators().contains(envelope.receiver()));
+        String token = writeAfterReadmission(getThirdMemberFault(isRestarted));
+        long lastIndex = thirdMember.getImage().getLastLogIndex();
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        rollback.run();
+        acceptLostWrite();
+        partition.endFault();
+        scenario.cluster.getRouters().forEach(Host::startProcess);
+        scenario.runForMillis(20_000);
+        assertThat(scenario.cluster.findPrimary(0))
+                .as(scenario.fetchGroup(0).problem())
+                .isNotNull();
+        new DamageScenario(scenario).submitDeposits(depositCount);
+
+        assertThat(readCounter(token).toString()).contains("BADTOKEN");
+        assertThirdMemberKeepsItsLog(lastIndex);
+    }
+
+    private void assertThirdMemberKeepsItsLog(long lastIndex) {
         scenario.checkers.shards().forgetRows(0, 1);
 
         thirdMember.setPaused(false);
@@ -133,25 +162,39 @@ class TwoOldDisksTest extends RecoveryFixture {
 
     /** After a restart of all coordinators, that takes an operator's wrong assertion that no disk was restored. */
     private void resumeWithoutLostWrite(int depositCount) {
-        scenario.checkers.replication().acceptDataLoss(0, 2);
-        scenario.network.removeObserver(scenario.checkers.shards());
-        scenario.checkers.shards().forgetRows(0, 1);
+        acceptLostWrite();
         scenario.runForMillis(10_000);
         assertThat(scenario.cluster.findPrimary(0)).isNull();
         scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
         new DamageScenario(scenario).submitDeposits(depositCount);
     }
 
-    private String loseWriteAfterReadmission(Runnable thirdMemberFault, boolean isNewEpoch) {
+    private void acceptLostWrite() {
+        scenario.checkers.replication().acceptDataLoss(0, 2);
+        scenario.network.removeObserver(scenario.checkers.shards());
+        scenario.checkers.shards().forgetRows(0, 1);
+    }
+
+    private Runnable excludeThirdMemberAndPrepareRollback() {
         thirdMember.setPaused(true);
         scenario.runForMillis(3_000);
-        Runnable rollback = prepareRollback();
-        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        return prepareRollback();
+    }
+
+    /** Returns the token of the write, which {@code thirdMemberFault} follows. */
+    private String writeAfterReadmission(Runnable thirdMemberFault) {
         thirdMember.setPaused(false);
         scenario.runUntil(() -> follower.getStatus().excludedPosition() == Membership.NO_POSITION);
         String token = incrementCounter();
         scenario.runForMillis(5_000);
         thirdMemberFault.run();
+        return token;
+    }
+
+    private String loseWriteAfterReadmission(Runnable thirdMemberFault, boolean isNewEpoch) {
+        Runnable rollback = excludeThirdMemberAndPrepareRollback();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        String token = writeAfterReadmission(thirdMemberFault);
         rollback.run();
         scenario.cluster.setRecordLifetime(isNewEpoch ? RecordLifetime.PROCESS : RecordLifetime.BOOT);
         scenario.cluster.getCoordinators().forEach(Host::startProcess);
