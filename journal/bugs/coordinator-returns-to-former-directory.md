@@ -71,11 +71,40 @@ a power loss with permanent records. The second model found no refutation, so th
 | The later writes are lost if | The run with the same input | The tester's verdict |
 |---|---|---|
 | A forced recovery has given up two members, which still run or have their records | The coordinators have restarted beside a dead member | Not refuted. Two such members that still run commit without any coordinator, and share no process with the later term. With their records, the input is that of a power loss with permanent records beside a dead member, which must continue. |
-| The former coordinators have kept running beside their copies (not tested) | One follower is dead and excluded, and the other reboots slowly | The first argument was too weak, but the conclusion holds with this run, which the tester supplied |
+| The former coordinators have kept running beside their copies | One follower is dead and excluded, and the other reboots slowly | The first argument was too weak, but the conclusion holds with this run, which the tester supplied |
 
 The first argument for the second row compared a partition of the coordinators that ends while a follower reboots beside a dead member. No promise requires that those three faults resume, so a coordinator could take
 a new uptime ID after it has lost its quorum. That does not help if the former coordinators keep their quorum and reach the primary, which has excluded one follower. The copies run `group resume` with both followers, and the
 follower that was not excluded then returns on a disk from the time of the cut, without a record. The former coordinators have the input of the run in the table, which is promised to continue.
 
-**Tests.** `FormerCoordinatorHostsTest` at levels 5 and 4, of which `deletionOfTheCoordinatorsRecordsStopsAFollowerThatReturnsWithItsOwn` is the safe way, and `twoMembersThatARecoveryHasGivenUpDoNotServe` is expected to fail. `WitnessedSessionTest`, `MemberContinuityTest` and
+A third model, which wrote none of these arguments, then ran both rows. For the first, it varied the coordinators, the two members and the routers in 24 simulations:
+
+| The two members | Coordinators with their former records | Coordinators on old disks, without records | Coordinators that have lost nothing |
+|---|---|---|---|
+| Keep running | Older value | Older value | `CLUSTERDOWN` |
+| Restart with their records | Older value | `CLUSTERDOWN` | `CLUSTERDOWN` |
+| One or both lose their records | `CLUSTERDOWN` | `CLUSTERDOWN` | `CLUSTERDOWN` |
+
+The older value came from routers that had restarted, and from those that had not. A token of the later history got `BADTOKEN`. After `CLUSTERDOWN`, the return of the recovered members always restored the later value.
+After the older value, it had three outcomes: the later history replaced a write of the former one, the group stopped and named the directory to archive, or the former history continued beside an unverified member.
+
+The second row ran on real processes, once each way. The primary was paused while the copies ran, and one follower returned on its old disk without a record. With the originals running throughout, a fresh read returned the older value.
+With the originals stopped before the copies started, it got `CLUSTERDOWN`.
+
+| Attempt | Verdict |
+|---|---|
+| Let a router that has seen the later term refuse the former route | **Refutes the argument for such a router**, whose input differs from that of a restart. It is not built, and stays a known issue. A router takes any route from a later election, because directories that are copied back take terms back. It would need a new message that tells the two apart, and the coordinator would have to stop a serving group on a router's report, where it now only allocates a later term. Restarted routers would still serve the older value until that report. |
+| Void every confirmation once any group reports a later range | It needs a second group, and races with the first join. A primary that has kept running needs no confirmation to serve. |
+| Store each recovery in the coordinators' records | It helps only if old disks return beside current records, and a new or rebooted host has none |
+| Publish no route after the coordinators' restart until all three members report | A router that was cut off with the two members keeps its route. Each such restart beside a dead member would cut new routers off. |
+| Let the members serve only under a coordinator's lease, and the recovery wait for its end | The returned coordinators renew it. Safety would depend on time, and groups would stop with the coordinators. |
+| Let no follower without a record join beside an absent member | It stops the second row's run, but not one with the record. Each reboot beside a dead member would need `group resume`, which loses the same writes. |
+| Let the copies refuse `group resume` | They have the input of coordinators whose former hosts are lost for good, like the primary |
+
+Without a process that has seen the later term, the argument therefore holds for both rows. etcd 3.4.16 behaves the same: after `--force-new-cluster` on one of three members and a later write there,
+the two paused members continued, returned the older value to a linearizable read, and acknowledged a write.
+
+**Tests.** `FormerCoordinatorHostsTest` at levels 5 and 4. The safe ways are `deletionOfTheCoordinatorsRecordsStopsAFollowerThatReturnsWithItsOwn`, `twoMembersThatARecoveryHasGivenUpDoNotServeWithoutTheirRecords`,
+and for the copies `primaryThatAnOperatorHasReplacedGainsNoFollower`. `twoMembersThatARecoveryHasGivenUpDoNotServe` and `routerThatHasSeenTheRecoveryRefusesTheFormerRoute` are expected to fail.
+`WitnessedSessionTest`, `MemberContinuityTest` and
 `ExternalEnsembleEpochTest` check the uptime ID, and `metadata_epoch.toml` has nine mutants. `ElectionDuringUpgradeTest.rebootBesideADeadMemberNeedsNoOperator` is expected to fail; the other tests of that class check the safe step and `group resume`.

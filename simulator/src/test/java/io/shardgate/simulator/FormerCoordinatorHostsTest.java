@@ -28,6 +28,7 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
     private long formerEpochId;
     private DiskImage oldImage;
     private Runnable coordinatorReturn;
+    private StorageHost successor;
 
     /** With {@code isJoinFirst}, the follower joins on the old metadata before the deposed primary reports. */
     @ParameterizedTest
@@ -95,23 +96,36 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
     @Test
     @ExpectedFailure("a fresh read after the coordinators' return")
     void twoMembersThatARecoveryHasGivenUpDoNotServe() {
-        List<Fault> partitions = List.of(isolateHost(primary), isolateHost(follower));
-        moveCoordinators();
-        StorageHost successor = scenario.startDuplicate(follower, new DiskImage(), false);
-        scenario.runForMillis(10_000);
-        scenario.cluster.runCommand(
-                new RecoverGroup(0, List.of(primary.getNodeId()), List.of(), List.of()), AdminResult.Done.class);
-        writeValue("last");
+        List<Fault> partitions = recoverWithoutTwoMembers();
 
-        List.of(successor, otherFollower).forEach(Host::killProcess);
-        scenario.cluster.getRouters().forEach(Host::killProcess);
-        scenario.cluster.getCoordinators().forEach(Host::killProcess);
-        coordinatorReturn.run();
-        scenario.cluster.getCoordinators().forEach(Host::startProcess);
-        scenario.cluster.getRouters().forEach(Host::startProcess);
-        partitions.forEach(Fault::endFault);
+        returnCoordinatorsAndRestartRouters(partitions);
 
         assertGroupWaits();
+    }
+
+    /** Unlike the coordinators and the members, the router has seen the later term. */
+    @Test
+    @ExpectedFailure("a fresh read after the coordinators' return")
+    void routerThatHasSeenTheRecoveryRefusesTheFormerRoute() {
+        List<Fault> partitions = recoverWithoutTwoMembers();
+
+        returnCoordinatorsAndEndPartitions(partitions);
+
+        assertGroupWaits();
+    }
+
+    /** A power loss stops the process, and erases its record. */
+    @Test
+    void twoMembersThatARecoveryHasGivenUpDoNotServeWithoutTheirRecords() {
+        List<Fault> partitions = recoverWithoutTwoMembers();
+        List.of(primary, follower).forEach(Host::cutPower);
+
+        returnCoordinatorsAndRestartRouters(partitions);
+        List.of(primary, follower).forEach(Host::startProcess);
+
+        assertGroupWaits();
+        successor.startProcess();
+        assertOtherFollowerRestoresLastValue();
     }
 
     /** With all of these records, the reports would be those of {@link #groupServesAfterARestartOfAFollowerAndAllCoordinators}. */
@@ -207,6 +221,32 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
         scenario.cluster.runCommand(command, AdminResult.Done.class);
         writeValue("last");
         return partition;
+    }
+
+    /** Leaves the recovered members stopped, and returns the partitions of the two that it has given up. */
+    private List<Fault> recoverWithoutTwoMembers() {
+        List<Fault> partitions = List.of(isolateHost(primary), isolateHost(follower));
+        moveCoordinators();
+        successor = scenario.startDuplicate(follower, new DiskImage(), false);
+        scenario.runForMillis(10_000);
+        scenario.cluster.runCommand(
+                new RecoverGroup(0, List.of(primary.getNodeId()), List.of(), List.of()), AdminResult.Done.class);
+        writeValue("last");
+        List.of(successor, otherFollower).forEach(Host::killProcess);
+        return partitions;
+    }
+
+    private void returnCoordinatorsAndRestartRouters(List<Fault> partitions) {
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        returnCoordinatorsAndEndPartitions(partitions);
+        scenario.cluster.getRouters().forEach(Host::startProcess);
+    }
+
+    private void returnCoordinatorsAndEndPartitions(List<Fault> partitions) {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        coordinatorReturn.run();
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        partitions.forEach(Fault::endFault);
     }
 
     private void moveCoordinators() {

@@ -325,7 +325,8 @@ class TradeRecoveryTest extends RecoveryFixture {
         long entry = getNewEntry(runCall("MULTIPLEX POOLS", "-1 0 order INCR " + key));
 
         assertThat(FoldedSequences.isFolded(entry)).as("the entry is folded").isTrue();
-        assertThat(runCall("MULTIPLEX POOLS", entry + " 0  GET " + key).getElement(2)).hasToString("2");
+        assertThat(runCall("MULTIPLEX POOLS", entry + " 0  GET " + key).getElement(2))
+                .hasToString("2");
     }
 
     @Test
