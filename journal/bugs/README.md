@@ -217,6 +217,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A late fence reply of an old disk counted as a complete log](late-fence-reply-counted-as-complete.md)
 - [A revoked join hid the replacement of a disk](revoked-join-hides-replacement.md)
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
+- [A group that lost a disk before its first appointment waited for an operator](lost-disk-before-first-appointment.md)
 - [An old and an empty disk beside old metadata lost a write](old-and-empty-disk-beside-old-metadata.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
 - [A copy of the coordinators in another DNS scope overwrote its original](copy-with-equal-addresses.md)

@@ -12,6 +12,7 @@ import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadReply;
 import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.ClockSequences;
 import io.shardgate.core.topology.RestoreSource;
@@ -26,6 +27,7 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,6 +173,44 @@ class ArchiveRestoreTest {
         }
         target.cluster.runCommand(command, AdminResult.Done.class);
         assertRestored("checkpointed", "logged");
+    }
+
+    /** The other two members keep running, but no term has verified their logs yet. */
+    @Test
+    @ExpectedFailure("the primary of the restored group")
+    void groupStartsAfterADiskIsLostBeforeItsFirstAppointment() {
+        StorageHost host = loseDiskBeforeFirstAppointment();
+
+        assertThat(target.cluster.findPrimary(host.getGroupId()))
+                .as("the primary of the restored group")
+                .isNotNull();
+    }
+
+    @Test
+    void operatorResumesAGroupThatHasLostADiskBeforeItsFirstAppointment() {
+        StorageHost host = loseDiskBeforeFirstAppointment();
+
+        target.cluster.runCommand(new ResumeGroups(List.of(host.getGroupId())), AdminResult.Done.class);
+
+        target.cluster.runCommand(command, AdminResult.Done.class);
+        assertRestored("checkpointed", "logged");
+    }
+
+    private StorageHost loseDiskBeforeFirstAppointment() {
+        startTarget(2, 2);
+        List<StorageHost> members = target.cluster.getGroupHosts(1);
+        Predicate<Envelope> isFenceReply =
+                Scenario.hasType(FenceReply.class).and(envelope -> members.contains(envelope.sender()));
+        Fault replyLoss = target.network.dropMessages(isFenceReply);
+        target.cluster.getAdmin().sendCommand(command, 30 * SECOND, _ -> {});
+        target.runUntilSent(isFenceReply);
+        StorageHost host = members.getLast();
+        host.replaceImage(new DiskImage());
+        host.startProcess();
+        target.runForMillis(1_000);
+        replyLoss.endFault();
+        target.runForMillis(60_000);
+        return host;
     }
 
     /** The group has no data that the archive lacks. */
