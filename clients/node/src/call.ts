@@ -49,6 +49,8 @@ export class Call {
   private hasUnknownAttempt = false;
   private replacementCount = 0;
   private participants: [shardId: number, sequence: bigint][] | undefined;
+  /** The router has announced that its reply to the current attempt shows no transaction. */
+  private isFoldExact = false;
 
   constructor(
     private readonly context: CallContext,
@@ -79,6 +81,7 @@ export class Call {
   encodeRequest(callId: number, nowMillis: number, supportsEntries: boolean): [string, string | Buffer] {
     const remainingMillis = Math.max(0, Math.floor(this.deadlineMillis - nowMillis));
     this.hasSentParticipantEntries = supportsEntries;
+    this.isFoldExact = false;
     let sequenceText = `${supportsEntries ? this.sequence : widenIfExact(this.sequence)}`;
     if (supportsEntries && this.participantEntries) {
       for (const [shardId, entry] of this.participantEntries) sequenceText += `,${shardId}=${entry}`;
@@ -140,6 +143,10 @@ export class Call {
 
   /** The session gets the entry together with the reply, which folds its other entries. */
   addParticipant(shardId: number, sequence: bigint): void {
+    if (shardId === NO_SHARD) {
+      this.isFoldExact = true;
+      return;
+    }
     this.participants ??= [];
     this.participants.push([shardId, sequence]);
   }
@@ -195,6 +202,6 @@ export class Call {
       if (participantId === SUMMARY_ID) this.entries.addSummary(participantSequence, shardId);
       else this.entries.addParticipant(participantId, participantSequence, sentEntries?.get(participantId));
     }
-    this.entries.invalidateOtherEntries(shardId);
+    this.entries.invalidateOtherEntries(shardId, this.isFoldExact);
   }
 }

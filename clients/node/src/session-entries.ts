@@ -20,7 +20,7 @@ interface Entry {
   isValid: boolean;
   /** While it is invalid, calls carry it as a folded sequence, because it may precede a transaction or a duplicate. */
   isFolded: boolean;
-  /** The entry is folded, and the session knows of a write whose sequence it lacks. */
+  /** The entry is folded, and the session may have seen a write whose sequence it lacks. */
   isOpenEnded?: boolean;
 }
 
@@ -41,6 +41,8 @@ export class SessionEntries {
   private invalidationCount = 0;
   /** The invalidationCount after the last invalidateOtherEntries, which also covers the entries that were missing. */
   private lastDropCount = 0;
+  /** The last lastDropCount that has made the entries open-ended. */
+  private lastWideningCount = 0;
   /** NO_SEQUENCE until the first reply with a sequence. */
   private summary: bigint;
 
@@ -150,12 +152,13 @@ export class SessionEntries {
     }
     if (isFolded) this.invalidationCount++;
     const isOutdated = invalidationCountAtBegin < this.lastDropCount && !this.hasOwnEntry(shardId);
+    const isWidened = isOutdated && invalidationCountAtBegin < this.lastWideningCount;
     const isCurrent = invalidationCountAtBegin === this.invalidationCount;
     this.replaceEntry(shardId, {
       sequence: source && source.sequence > sequence ? source.sequence : sequence,
       isValid: isCurrent || (!isOutdated && !isFolded && (source?.isValid ?? true)),
       isFolded: !isCurrent && (isOutdated || isFolded || (source?.isFolded ?? false)),
-      isOpenEnded: !isCurrent && (source?.isOpenEnded ?? false),
+      isOpenEnded: !isCurrent && (isWidened || (source?.isOpenEnded ?? false)),
     });
   }
 
@@ -166,13 +169,15 @@ export class SessionEntries {
     this.invalidationCount++;
   }
 
-  /** The session may have seen a transaction in `keptShardId`, whose parts in other shards its entries may precede. */
-  invalidateOtherEntries(keptShardId: number): void {
+  /** Unless `isFoldExact`, the session may have seen a transaction in `keptShardId`, whose other parts have unknown sequences. */
+  invalidateOtherEntries(keptShardId: number, isFoldExact: boolean): void {
     for (const [shardId, entry] of this.entries) {
       entry.isValid &&= shardId === keptShardId;
       entry.isFolded ||= shardId !== keptShardId;
+      entry.isOpenEnded ||= shardId !== keptShardId && !isFoldExact;
     }
     this.lastDropCount = ++this.invalidationCount;
+    if (!isFoldExact) this.lastWideningCount = this.lastDropCount;
   }
 
   invalidateAllEntries(): void {

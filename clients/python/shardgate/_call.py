@@ -62,6 +62,8 @@ class Call:
         self._has_unknown_attempt = False
         self._replacement_count = 0
         self._participants: tuple[tuple[int, int], ...] = ()
+        # The router has announced that its reply to the current attempt shows no transaction.
+        self._is_fold_exact = False
         self._shard_id = shard_id = self._find_shard_id(command.hash_tag)
         self._invalidation_count = entries.begin_call()
         self._sequence = entries.get_sequence(shard_id)
@@ -83,6 +85,7 @@ class Call:
     def encode_request(self, call_id: int, now: float, supports_entries: bool) -> bytes:
         remaining_millis = max(0, int((self.deadline - now) * 1000))
         self._has_sent_participant_entries = supports_entries
+        self._is_fold_exact = False
         sequence = str(self._sequence if supports_entries else widen_if_exact(self._sequence))
         if supports_entries and self._participant_entries:
             sequence += "".join(f",{shard_id}={entry}" for shard_id, entry in self._participant_entries.items())
@@ -150,7 +153,10 @@ class Call:
 
     def add_participant(self, shard_id: int, sequence: int) -> None:
         """The session gets the entry together with the reply, which folds its other entries."""
-        self._participants += ((shard_id, sequence),)
+        if shard_id == NO_SHARD:
+            self._is_fold_exact = True
+        else:
+            self._participants += ((shard_id, sequence),)
 
     def _finish_call(self, encoded_sequence: int, has_revealed_state: bool) -> bool:
         """Returns False if the call has finished before."""
@@ -185,4 +191,4 @@ class Call:
                     self._entries.add_summary(entry, shard_id)
                 else:
                     self._entries.add_participant(participant_id, entry, sent_entries.get(participant_id))
-            self._entries.invalidate_other_entries(shard_id)
+            self._entries.invalidate_other_entries(shard_id, self._is_fold_exact)

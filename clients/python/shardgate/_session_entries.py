@@ -24,7 +24,7 @@ class _Entry:
     is_valid: bool
     # While it is invalid, calls carry it as a folded sequence, because it may precede a transaction or a duplicate.
     is_folded: bool = False
-    # The entry is folded, and the session knows of a write whose sequence it lacks.
+    # The entry is folded, and the session may have seen a write whose sequence it lacks.
     is_open_ended: bool = False
 
 
@@ -47,6 +47,8 @@ class SessionEntries:
         self._invalidation_count = 0
         # The invalidation count after the last invalidate_other_entries, which also covers missing entries.
         self._last_drop_count = 0
+        # The last _last_drop_count that has made the entries open-ended.
+        self._last_widening_count = 0
         # The splits that the imported token shows. They apply to no other session, because a token may be forged.
         self.imported_split_ids: set[int] = set()
         for shard_id, encoded_sequence in sequences.items():
@@ -142,6 +144,7 @@ class SessionEntries:
         if entry is None:
             entry = _Entry(source.sequence, source.is_valid, source.is_folded, source.is_open_ended)
             is_folded |= invalidation_count_at_begin < self._last_drop_count
+            entry.is_open_ended |= invalidation_count_at_begin < self._last_widening_count
         self._invalidation_count += is_exact(new_entry)
         entry.sequence = max(entry.sequence, sequence)
         if invalidation_count_at_begin == self._invalidation_count:
@@ -157,13 +160,16 @@ class SessionEntries:
         self._entries[shard_id] = _create_open_ended_entry(source.sequence if source else NO_SEQUENCE)
         self._invalidation_count += 1
 
-    def invalidate_other_entries(self, kept_shard_id: int) -> None:
-        """The session may have seen a transaction in kept_shard_id, whose other parts its entries may precede."""
+    def invalidate_other_entries(self, kept_shard_id: int, is_fold_exact: bool) -> None:
+        """Unless is_fold_exact, the session may have seen a transaction whose other parts have unknown sequences."""
         for shard_id, entry in self._entries.items():
             entry.is_valid &= shard_id == kept_shard_id
             entry.is_folded |= shard_id != kept_shard_id
+            entry.is_open_ended |= shard_id != kept_shard_id and not is_fold_exact
         self._invalidation_count += 1
         self._last_drop_count = self._invalidation_count
+        if not is_fold_exact:
+            self._last_widening_count = self._last_drop_count
 
     def invalidate_all_entries(self) -> None:
         self._summary = NO_SEQUENCE

@@ -13,6 +13,7 @@ import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionSummaries;
+import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.DataCommand;
 import java.lang.System.Logger.Level;
@@ -82,6 +83,9 @@ final class Call<T extends @Nullable Object> {
     private int replacementCount;
     private volatile boolean hasSentParticipantEntries;
     private @Nullable Map<Integer, Long> participantSequences;
+
+    /** The router has announced that its reply to the current attempt shows no transaction. */
+    private volatile boolean isFoldExact;
 
     /** {@code inFlightCount} already counts this call, and is decremented when it finishes. */
     Call(
@@ -156,6 +160,10 @@ final class Call<T extends @Nullable Object> {
 
     /** The session gets the entry together with the reply, which folds its other entries. */
     void addParticipant(int participantShardId, long participantSequence) {
+        if (participantShardId == ShardIds.NO_SHARD) {
+            isFoldExact = true;
+            return;
+        }
         synchronized (entries) {
             participantSequences = participantSequences == null ? new LinkedHashMap<>() : participantSequences;
             participantSequences.merge(participantShardId, participantSequence, Math::min);
@@ -177,6 +185,9 @@ final class Call<T extends @Nullable Object> {
 
     /** {@code digits} is scratch space of at least 20 bytes. */
     void encodeRequest(int callId, boolean supportsEntries, RespWriter output, byte[] digits) {
+        if (isFoldExact) {
+            isFoldExact = false;
+        }
         byte[][] arguments = command.arguments;
         output.writeArrayHeader(ENVELOPE_ARGUMENT_COUNT + (long) arguments.length)
                 .writeBulkString(CALL_NAME);
@@ -385,7 +396,7 @@ final class Call<T extends @Nullable Object> {
                     }
                 });
             }
-            entries.invalidateOtherEntries(entryShardId);
+            entries.invalidateOtherEntries(entryShardId, isFoldExact);
         }
     }
 

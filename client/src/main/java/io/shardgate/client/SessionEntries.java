@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * reply, and becomes valid through the reply to a call that began after the invalidation.
  *
  * <p>An entry that may precede a transaction or a duplicate write is invalid and <em>folded</em>: calls carry it as a {@link FoldedSequences folded sequence}, so
- * that its shard can still refuse it after a forced recovery. It is exact, unless the session knows of a write whose sequence it lacks.
+ * that its shard can still refuse it after a forced recovery. It is exact, unless the session may have seen a write whose sequence it lacks.
  *
  * <p>A child without an entry has that of its nearest ancestor, valid or not. An entry is evicted only together with its ancestors.
  * The session's {@linkplain SessionSummaries summary} then stands for it.
@@ -51,6 +51,9 @@ final class SessionEntries {
 
     /** The {@link #invalidationCount} after the last {@link #invalidateOtherEntries}, which also covers the entries that were missing. */
     private int lastDropCount;
+
+    /** The last {@link #lastDropCount} that has made the entries open-ended. */
+    private int lastWideningCount;
 
     /** Counts a call as in flight, and returns the value to pass to {@link #raiseEntry} with its reply. */
     int beginCall() {
@@ -165,6 +168,7 @@ final class SessionEntries {
         boolean isFolded = FoldedSequences.isExact(newEntry);
         long sequence = isFolded ? FoldedSequences.unfoldSequence(newEntry) : newEntry;
         boolean isOutdated = invalidationCountAtBegin - lastDropCount < 0 && findEntry(shardId) < 0;
+        boolean isWidened = isOutdated && invalidationCountAtBegin - lastWideningCount < 0;
         int index = moveEntryToEnd(shardId);
         if (encodeSequence(index) != sentEntry
                 && sequence != sentEntry
@@ -176,6 +180,7 @@ final class SessionEntries {
             return;
         }
         elements[index] |= isOutdated || isFolded ? FOLDED_FLAGS : 0;
+        elements[index] |= isWidened ? OPEN_ENDED_FLAGS : 0;
         elements[index + 1] = Math.max(elements[index + 1], sequence);
         if (isFolded) {
             invalidationCount++;
@@ -199,12 +204,14 @@ final class SessionEntries {
         invalidationCount++;
     }
 
-    /** The session may have seen a transaction in {@code keptShardId}, whose parts in other shards its entries may precede. */
-    void invalidateOtherEntries(int keptShardId) {
+    /** Unless {@code isExact}, the session may have seen a transaction in {@code keptShardId}, whose other parts have unknown sequences. */
+    void invalidateOtherEntries(int keptShardId, boolean isExact) {
+        long flags = isExact ? FOLDED_FLAGS : OPEN_ENDED_FLAGS;
         for (int index = 0; index < elementCount; index += 2) {
-            elements[index] |= (int) elements[index] == keptShardId ? 0 : FOLDED_FLAGS;
+            elements[index] |= (int) elements[index] == keptShardId ? 0 : flags;
         }
         lastDropCount = ++invalidationCount;
+        lastWideningCount = isExact ? lastWideningCount : lastDropCount;
     }
 
     /** A forced recovery affects all shards of a group, and a restore all of the cluster. */

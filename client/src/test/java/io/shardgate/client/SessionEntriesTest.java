@@ -30,7 +30,7 @@ class SessionEntriesTest {
         completeCall(2, 10);
         int earlierCall = entries.beginCall();
 
-        entries.invalidateOtherEntries(1);
+        entries.invalidateOtherEntries(1, true);
         entries.raiseEntry(3, 10, -1, earlierCall);
 
         assertThat(IntStream.of(1, 2, 3).mapToLong(entries::getSequence))

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 
@@ -284,6 +285,11 @@ public final class SessionToken {
         return mapOtherEntries(keptShardId, FoldedSequences::foldExactly);
     }
 
+    /** Returns this token with all entries open-ended, except that of {@code keptShardId}. */
+    public SessionToken widenOtherEntries(int keptShardId) {
+        return mapOtherEntries(keptShardId, FoldedSequences::foldSequence);
+    }
+
     private SessionToken mapOtherEntries(int keptShardId, LongUnaryOperator entryMapper) {
         SessionToken token = createEmpty(getClusterId()).withSummary(summary);
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
@@ -313,8 +319,17 @@ public final class SessionToken {
 
     /** Returns whether {@link #foldOtherEntries} would strengthen this token. */
     public boolean hasOtherUnfoldedEntry(int keptShardId) {
+        return hasOtherEntry(keptShardId, entry -> !FoldedSequences.isFolded(entry));
+    }
+
+    /** Returns whether {@link #widenOtherEntries} would strengthen this token. */
+    public boolean hasOtherBoundedEntry(int keptShardId) {
+        return hasOtherEntry(keptShardId, entry -> !FoldedSequences.isOpenEnded(entry));
+    }
+
+    private boolean hasOtherEntry(int keptShardId, LongPredicate entryFilter) {
         for (int offset = HEADER_LENGTH; offset < getEntriesEnd(); offset = skipEntry(offset)) {
-            if (readVarint(offset) != keptShardId && !FoldedSequences.isFolded(readSequence(offset))) {
+            if (readVarint(offset) != keptShardId && entryFilter.test(readSequence(offset))) {
                 return true;
             }
         }

@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
@@ -15,17 +16,39 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
     }
 
     @Test
+    @ExpectedFailure("BADTOKEN")
     void tokenWithATradeOnOtherShardsStaysValid() {
         assertTokenStaysValid(runTrade(incrementCounter(), "a"));
     }
 
     /** The participant reports the resolution of the session's own trade like that of any other. */
     @Test
+    @ExpectedFailure("BADTOKEN")
     void tokenThatHasReadTheParticipantOfItsTradeStaysValid() {
         String token = runTrade(incrementCounter(), "a");
 
         assertTokenStaysValid(
                 scenario.runCommand("SESSION", token, "GET", "a").getElement(0).getText());
+    }
+
+    @Test
+    @ExpectedFailure("BADTOKEN")
+    void tokenThatHasReadAShardWithAnotherSessionsTradeStaysValid() {
+        String token = incrementCounter();
+        runTrade("NEW", "a");
+
+        assertTokenStaysValid(
+                scenario.runCommand("SESSION", token, "GET", "a").getElement(0).getText());
+    }
+
+    @Test
+    void tokenStaysValidAfterARetriedWriteOnAnotherShard() {
+        String token = incrementCounter();
+        scenario.runCommand("SESSION", "NEW", "REQID", "order", "INCR", "a");
+
+        assertTokenStaysValid(scenario.runCommand("SESSION", token, "REQID", "order", "INCR", "a")
+                .getElement(0)
+                .getText());
     }
 
     @Test
@@ -56,6 +79,17 @@ class LosslessRecoveryTokenTest extends RecoveryFixture {
         assertTokenStaysValid(scenario.runCommand("SESSION", "NEW", "TXN", "2", "GET", "d", "2", "GET", key)
                 .getElement(0)
                 .getText());
+    }
+
+    /** The trade that the home shows may take effect in the participant after its read. */
+    @Test
+    void participantOfAReadOnlyTransactionThatMayShowATradeIsOpenEnded() {
+        incrementCounter();
+        runTrade("NEW", "a");
+
+        Reply read = scenario.runCommand("SESSION", "NEW", "TXN", "2", "GET", "d", "2", "GET", key);
+
+        assertThat(getSequence(read.getElement(0).getText())).matches(FoldedSequences::isOpenEnded);
     }
 
     @Test

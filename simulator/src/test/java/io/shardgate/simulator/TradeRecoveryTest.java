@@ -79,7 +79,6 @@ class TradeRecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the read of the lost half")
     void sessionThatHasReadOneHalfIsRefusedWhereTheOtherWasLost() {
         String firstToken = incrementCounter();
         scenario.runForMillis(1_000);
@@ -88,6 +87,41 @@ class TradeRecoveryTest extends RecoveryFixture {
         assertThat(readCounter(token))
                 .as("the read of the lost half")
                 .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+    }
+
+    /** The transaction's slots are both in shard 1. */
+    @ParameterizedTest
+    @ValueSource(strings = {"2 GET %s", "3 SET %s 1"})
+    void sessionWhoseTransactionHasReadOneHalfIsRefusedWhereTheOtherWasLost(String step) {
+        String firstToken = incrementCounter();
+        String secondKey = scenario.players.getShardPlayers(1).getLast().getProfileKey() + ":count";
+        scenario.runForMillis(1_000);
+        String token = loseWrite(() -> {
+            runTrade("NEW", key);
+            scenario.runForMillis(2_000);
+            Reply read = scenario.awaitFirst(scenario.startPipeline(
+                    "SESSION " + firstToken + " REQID own TXN 2 GET " + otherKey + " " + step.formatted(secondKey)));
+            assertThat(read.getElement(1).getElement(1).getElement(0)).hasToString("1");
+            return read.getElement(0).getText();
+        });
+
+        assertThat(readCounter(token)).asString().startsWith("-BADTOKEN");
+    }
+
+    @Test
+    void errorThatRevealsOneHalfMakesAnExactEntryOpenEnded() {
+        String exactToken =
+                scenario.runCommand("TOKENMERGE", "NEW", incrementCounter()).getText();
+        scenario.runForMillis(1_000);
+        String error = loseWrite(() -> {
+            runTrade("NEW", key);
+            scenario.runForMillis(2_000);
+            return scenario.runCommand("SESSION", exactToken, "HGETALL", otherKey)
+                    .getText();
+        });
+
+        assertThat(error).startsWith("WRONGTYPE").contains(" token=");
+        assertThat(readCounter(error.split(" token=", -1)[1])).asString().startsWith("-BADTOKEN");
     }
 
     @Test

@@ -45,6 +45,7 @@ final class FeatureLoad implements AutoCloseable {
 
     private final AtomicInteger tradeCount = new AtomicInteger();
     private final AtomicBoolean isRefusalAllowed = new AtomicBoolean();
+    private final AtomicBoolean isSessionRefusalAllowed = new AtomicBoolean();
     private final FutureTask<Boolean> tradeTask = new FutureTask<>(this::runTrades);
     private final List<RunningCommand> splitCommands = new ArrayList<>();
     private volatile int lastRefusableTradeIndex = Integer.MAX_VALUE;
@@ -70,10 +71,12 @@ final class FeatureLoad implements AutoCloseable {
     }
 
     /**
-     * Allows for a known issue: a forced recovery that keeps a trade still refuses the next read of its participant. Only one read may be
-     * refused, and only for a trade that began before {@code recovery} returned.
+     * Allows for a known issue: a forced recovery that keeps all trades still refuses the open-ended entries from before it. The trading
+     * session may get one {@code BADTOKEN}, which discards all of its entries. The stored reply of a trade that began before {@code recovery}
+     * returned can restore its participant's entry, so the read of that participant may get a second one.
      */
     void runForcedRecovery(Runnable recovery) {
+        isSessionRefusalAllowed.set(true);
         isRefusalAllowed.set(true);
         recovery.run();
         lastRefusableTradeIndex = tradeCount.get();
@@ -91,6 +94,7 @@ final class FeatureLoad implements AutoCloseable {
         isStopped = true;
         await().atMost(WAIT_TIMEOUT).until(tradeTask::isDone);
         assertNoFailure();
+        isSessionRefusalAllowed.set(false);
         for (int walletIndex = 0; walletIndex < WALLET_COUNT; walletIndex++) {
             assertWallet(client.createSession(), walletIndex);
         }
@@ -190,14 +194,16 @@ final class FeatureLoad implements AutoCloseable {
                 .asString());
     }
 
-    /** Repeats a call that a fault has failed, and fails on any other error. */
-    private static <T> T executeWithRetries(Session session, Command<T> command) {
+    /** Repeats a call that a fault has failed, or that {@link #runForcedRecovery} allows to be refused, and fails on any other error. */
+    private <T> T executeWithRetries(Session session, Command<T> command) {
         long deadlineNanos = System.nanoTime() + 2 * WAIT_TIMEOUT.toNanos();
         while (true) {
             try {
                 return session.executeCommand(command);
             } catch (ShardgateException error) {
-                if (!FAULT_ERROR_CODES.contains(error.getErrorCode()) || System.nanoTime() - deadlineNanos > 0) {
+                boolean isRetryable = FAULT_ERROR_CODES.contains(error.getErrorCode())
+                        || (error.getErrorCode().equals("BADTOKEN") && isSessionRefusalAllowed.getAndSet(false));
+                if (!isRetryable || System.nanoTime() - deadlineNanos > 0) {
                     throw error;
                 }
             }

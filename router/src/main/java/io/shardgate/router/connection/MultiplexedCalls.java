@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no call waits for credit, or behind other calls in the input. It is refused at once instead.
  */
 final class MultiplexedCalls {
+    /** Tells a client that the reply shows no transaction, so that it folds its other entries exactly instead of open-ended. */
+    private static final CallResult.Participant EXACT_FOLD = new CallResult.Participant(ShardIds.NO_SHARD, 0);
+
     private static final int TIMEOUT_INDEX = 5;
     private static final int MAX_PENDING_COUNT = 2 * MAX_QUEUE_LENGTH;
     private static final int MAX_PENDING_COUNT_AFTER_CLOSE = 64;
@@ -419,7 +422,7 @@ final class MultiplexedCalls {
                 .writeBulkString(Long.toString(callId));
         for (CallResult.Participant participant : participants) {
             int shardId = participant.shardId();
-            boolean isShard = shardId != SessionSummaries.ENTRY_ID;
+            boolean isShard = shardId != SessionSummaries.ENTRY_ID && shardId != ShardIds.NO_SHARD;
             if (isShard) {
                 announceShard(shardId);
             }
@@ -522,18 +525,23 @@ final class MultiplexedCalls {
             long entry = computeEntry(result, tokenSequence, minRecoveryTimeMillis);
             boolean dropsEntries =
                     result.dropsOtherEntries(tokenSequence) || (readsSeveralSlots && result.sequence() != NO_SEQUENCE);
+            boolean mayShowTransaction = result.mayShowTransaction(tokenSequence);
             List<CallResult.Participant> participants = result.participants();
             if (entry == NO_SEQUENCE && (result.isDuplicateResult() || isCommandErrorOnEntry(result))) {
                 // A client may discard its entry after a reply without a sequence. As a participant, the shard gets a
                 // folded one.
+                boolean isNewEntry = tokenSequence == NO_SEQUENCE || isDefaultEntry();
                 participants = new ArrayList<>(participants);
                 participants.add(new CallResult.Participant(
                         Math.max(shardId, result.shardId()),
-                        tokenSequence == NO_SEQUENCE || isDefaultEntry()
-                                ? result.committedSequence()
-                                : FoldedSequences.unfoldSequence(tokenSequence)));
+                        isNewEntry ? result.committedSequence() : FoldedSequences.unfoldSequence(tokenSequence)));
                 dropsEntries = true;
+                mayShowTransaction |= isNewEntry;
                 entry = supportsTransactions ? NO_SEQUENCE : tokenSequence;
+            }
+            if (supportsEntries && dropsEntries && !mayShowTransaction) {
+                participants = new ArrayList<>(participants);
+                participants.add(EXACT_FOLD);
             }
             announceParticipants(callId, participants);
             announceShard(result.shardId());

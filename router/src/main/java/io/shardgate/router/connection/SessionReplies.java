@@ -32,8 +32,10 @@ final class SessionReplies {
             }
         }
         for (CallResult result : results) {
-            if (result.sequence() != NO_SEQUENCE
-                    && result.dropsOtherEntries(token.getInheritedSequence(result.shardId()))) {
+            long entry = result.sequence() == NO_SEQUENCE ? NO_SEQUENCE : token.getInheritedSequence(result.shardId());
+            if (result.mayShowTransaction(entry)) {
+                newToken = newToken.widenOtherEntries(result.shardId());
+            } else if (result.dropsOtherEntries(entry)) {
                 newToken = newToken.foldOtherEntries(result.shardId());
             }
             for (CallResult.Participant participant : result.participants()) {
@@ -59,8 +61,9 @@ final class SessionReplies {
         }
         long entry = session.token().getInheritedSequence(result.shardId());
         boolean isRaised = entry != NO_SEQUENCE && computeEntry(session.token(), result) > entry;
-        boolean dropsEntries =
-                result.dropsOtherEntries(entry) && session.token().hasOtherUnfoldedEntry(result.shardId());
+        boolean dropsEntries = result.mayShowTransaction(entry)
+                ? session.token().hasOtherBoundedEntry(result.shardId())
+                : result.dropsOtherEntries(entry) && session.token().hasOtherUnfoldedEntry(result.shardId());
         // A refusal of the request ID's time reveals no data, and must end in the suggested time.
         return (isRaised || dropsEntries) && RequestIds.findTimeRefusal(reply) == null;
     }

@@ -37,6 +37,9 @@ public record CallResult(
     /** The {@code transactionSequence} of the result of a transaction on several slots. */
     private static final long OWN_TRANSACTION = Long.MAX_VALUE;
 
+    /** The {@code transactionSequence} of the result of a read-only transaction on shards in which no transaction has taken effect. */
+    private static final long OWN_READ_TRANSACTION = -1;
+
     public CallResult(Status status, byte[] reply, long sequence) {
         this(status, reply, sequence, 0, ShardIds.NO_SHARD);
     }
@@ -130,15 +133,25 @@ public record CallResult(
     }
 
     /**
-     * Returns whether the session must fold its entries of all other shards. The reply may be its first sight of a transaction, whose other
-     * parts those entries may precede. A new entry at {@code committedSequence} may also follow a transaction that the reply does not name.
+     * Returns whether the session must fold its entries of all other shards. A new entry at {@code committedSequence} may follow a
+     * transaction that the reply does not name.
      */
     public boolean dropsOtherEntries(long entry) {
+        return mayShowTransaction(entry)
+                || (sequence != NO_SEQUENCE
+                        && (transactionSequence == OWN_READ_TRANSACTION
+                                || (entry == NO_SEQUENCE && isDuplicateResult())));
+    }
+
+    /**
+     * Returns whether the reply may be the first sight of a transaction for a session with {@code entry}. The other parts have unknown shards
+     * and sequences, so the session's entries of all other shards must become open-ended.
+     */
+    public boolean mayShowTransaction(long entry) {
         // A folded entry still tells which transactions of its own shard the session has accounted for.
         long tokenSequence = FoldedSequences.discardIfFolded(FoldedSequences.unfoldSequence(entry));
         return sequence != NO_SEQUENCE
                 && (transactionSequence == OWN_TRANSACTION
-                        || (entry == NO_SEQUENCE && isDuplicateResult())
                         || (transactionSequence > 0 && tokenSequence < Math.min(sequence, transactionSequence)));
     }
 
@@ -164,9 +177,11 @@ public record CallResult(
         return addParts(partResults, false);
     }
 
-    /** No write follows the parts of a read-only transaction, so their sequences are exact. */
+    /** The sequences of a read-only transaction's parts are exact, unless one part may show a transaction that another precedes. */
     public CallResult asReadTransactionResult(List<CallResult> partResults) {
-        return addParts(partResults, true);
+        return addParts(
+                partResults,
+                transactionSequence == 0 && partResults.stream().allMatch(part -> part.transactionSequence == 0));
     }
 
     private CallResult addParts(List<CallResult> partResults, boolean isExact) {
@@ -180,7 +195,8 @@ public record CallResult(
         List<Participant> otherShards = sequencesByShardId.entrySet().stream()
                 .map(entry -> new Participant(entry.getKey(), entry.getValue()))
                 .toList();
-        return new CallResult(status, reply, sequence, OWN_TRANSACTION, shardId, otherShards, committedSequence);
+        long kind = isExact ? OWN_READ_TRANSACTION : OWN_TRANSACTION;
+        return new CallResult(status, reply, sequence, kind, shardId, otherShards, committedSequence);
     }
 
     /** An unfolded sequence of a participant is open-ended. */

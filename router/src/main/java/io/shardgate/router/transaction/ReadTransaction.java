@@ -195,8 +195,12 @@ final class ReadTransaction {
         List<byte[]> replies = results.stream().map(CallResult::reply).toList();
 
         byte[] reply = TransactionReplies.mergeReplies(plan.partIndexes(), replies);
-        callback.accept(
-                new CallResult(CallResult.Status.EXECUTED, reply, homeResult.sequence(), 0, homeResult.shardId())
-                        .asReadTransactionResult(results));
+        callback.accept(new CallResult(
+                        CallResult.Status.EXECUTED,
+                        reply,
+                        homeResult.sequence(),
+                        homeResult.transactionSequence(),
+                        homeResult.shardId())
+                .asReadTransactionResult(results));
     }
 }

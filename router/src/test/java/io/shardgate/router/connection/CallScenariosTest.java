@@ -14,6 +14,7 @@ import io.shardgate.testing.FakeEnvironment.SentMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ class CallScenariosTest {
         client.sendCommands("MULTIPLEX TRANSACTIONS SPLITS" + (lines.contains("refuse ENTRIES") ? "" : " ENTRIES"));
         String command = "";
         String sequence = "";
-        String push = "";
+        List<String> participantFields = new ArrayList<>();
         for (String line : lines) {
             String[] words = line.split(" ", 4);
             switch (words[0]) {
@@ -64,12 +65,14 @@ class CallScenariosTest {
                     client.sendCommands("CALL 1 " + sequence + " 0 " + command);
                 }
                 case "node" -> answerRequest(line.replace("token-in-call", "token"), sequence);
-                case "participant" ->
-                    push = ">2\r\n$12\r\nparticipants\r\n*3\r\n$1\r\n1\r\n" + encodeText(words[2])
-                            + encodeText(words[3]);
+                case "participant" -> participantFields.addAll(List.of(encodeText(words[2]), encodeText(words[3])));
                 case "reply" -> {
+                    String push = participantFields.isEmpty()
+                            ? ""
+                            : ">2\r\n$12\r\nparticipants\r\n*" + (1 + participantFields.size()) + "\r\n$1\r\n1\r\n"
+                                    + String.join("", participantFields);
                     assertThat(client.takeOutput()).isEqualTo(push + "*3\r\n:1\r\n:" + words[2] + "\r\n" + words[3]);
-                    push = "";
+                    participantFields.clear();
                 }
                 default -> {}
             }

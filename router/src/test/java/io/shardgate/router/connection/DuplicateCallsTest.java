@@ -58,7 +58,7 @@ class DuplicateCallsTest {
         assertThat(client.takeOutput().replace("\r\n", " "))
                 .isEqualTo(
                         supportsTransactions
-                                ? "*3 :2 :9 :4 *3 :3 :"
+                                ? "*3 :2 :9 :4 >2 $12 participants *3 $1 3 $2 -1 $1 0 *3 :3 :"
                                         + CallSequences.encodeSequence(FoldedSequences.foldExactly(9), true) + " :4 "
                                 : "*3 :2 :9 :4 *3 :3 :" + FoldedSequences.foldSequence(9) + " :4 ");
     }

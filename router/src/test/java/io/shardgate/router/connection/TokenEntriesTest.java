@@ -4,10 +4,14 @@ import static io.shardgate.protocol.FoldedSequences.encodeForNode;
 import static io.shardgate.protocol.FoldedSequences.foldSequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.FakeEnvironment.SentMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +45,20 @@ class TokenEntriesTest {
         fixture.sendReply(fixture.takeOnlyRequest(), ":2\r\n", 7);
 
         assertThat(client.takeOutput()).isEqualTo("*3\r\n:1\r\n:-10\r\n:2\r\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "5, true", "6, false"})
+    void callOnSeveralSlotsFoldsExactlyUnlessItMayShowATransaction(long transactionSequence, boolean expectedExact) {
+        client.sendCommands("MULTIPLEX TRANSACTIONS SPLITS ENTRIES", "CALL 1 5 0  EXISTS b c");
+        SentMessage<DataRequest> sent = fixture.takeOnlyRequest();
+        fixture.deliverMessage(
+                sent.address(),
+                new DataReply(
+                        sent.message().callId(), RespValues.OK, 7, false, RouterFixture.HINTS, transactionSequence));
+
+        assertThat(client.takeOutput().replace("\r\n", " "))
+                .isEqualTo((expectedExact ? ">2 $12 participants *3 $1 1 $2 -1 $1 0 " : "") + "*3 :1 :-10 +OK ");
     }
 
     @ParameterizedTest
