@@ -154,10 +154,11 @@ export class SessionEntries {
     const isOutdated = invalidationCountAtBegin < this.lastDropCount && !this.hasOwnEntry(shardId);
     const isWidened = isOutdated && invalidationCountAtBegin < this.lastWideningCount;
     const isCurrent = invalidationCountAtBegin === this.invalidationCount;
+    const isValid = isCurrent || (!isOutdated && !isFolded && (source?.isValid ?? true));
     this.replaceEntry(shardId, {
       sequence: source && source.sequence > sequence ? source.sequence : sequence,
-      isValid: isCurrent || (!isOutdated && !isFolded && (source?.isValid ?? true)),
-      isFolded: !isCurrent && (isOutdated || isFolded || (source?.isFolded ?? false)),
+      isValid,
+      isFolded: !isValid,
       isOpenEnded: !isCurrent && (isWidened || (source?.isOpenEnded ?? false)),
     });
   }

@@ -149,7 +149,7 @@ class SessionEntries:
         entry.sequence = max(entry.sequence, sequence)
         if invalidation_count_at_begin == self._invalidation_count:
             entry.is_valid, entry.is_folded, entry.is_open_ended = True, False, False
-        elif is_folded:
+        elif is_folded or not entry.is_valid:
             entry.is_valid, entry.is_folded = False, True
         self._entries[shard_id] = entry
 

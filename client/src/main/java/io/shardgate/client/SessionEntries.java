@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  *
  * <p>A missing entry makes a read fresh, so it is stronger than any entry. Removing an entry while calls are in flight
  * is unsafe, because a late reply could restore an older sequence. Eviction therefore waits until no call is in flight,
- * and an entry that must become missing earlier is <em>invalidated</em>: it counts as missing, keeps rising with every
+ * and an entry that must become missing earlier is <em>invalidated</em>: it counts as missing, is folded at the sequence of any late
  * reply, and becomes valid through the reply to a call that began after the invalidation.
  *
  * <p>An entry that may precede a transaction or a duplicate write is invalid and <em>folded</em>: calls carry it as a {@link FoldedSequences folded sequence}, so
@@ -179,7 +179,7 @@ final class SessionEntries {
             invalidationCount++;
             return;
         }
-        elements[index] |= isOutdated || isFolded ? FOLDED_FLAGS : 0;
+        elements[index] |= isOutdated || isFolded || (elements[index] & INVALID_FLAG) != 0 ? FOLDED_FLAGS : 0;
         elements[index] |= isWidened ? OPEN_ENDED_FLAGS : 0;
         elements[index + 1] = Math.max(elements[index + 1], sequence);
         if (isFolded) {

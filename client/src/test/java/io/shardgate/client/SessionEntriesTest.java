@@ -40,14 +40,14 @@ class SessionEntriesTest {
     }
 
     @Test
-    void omitsAnInvalidatedEntryUntilALaterCallCompletes() {
+    void foldsAnInvalidatedEntryUntilALaterCallCompletes() {
         completeCall(3, 4);
         int earlierCall = entries.beginCall();
         entries.invalidateEntry(3);
         int laterCall = entries.beginCall();
         entries.raiseEntry(3, 20, -1, earlierCall);
-        assertThat(entries.getSequence(3)).isEqualTo(-1);
-        assertThat(entries.exportToken(1).getSequence(3)).isEqualTo(-1);
+        assertThat(entries.getSequence(3)).isEqualTo(foldExactly(20));
+        assertThat(entries.exportToken(1).getSequence(3)).isEqualTo(foldExactly(20));
         entries.raiseEntry(3, 15, -1, laterCall);
         assertThat(entries.exportToken(1).getSequence(3)).isEqualTo(20);
     }

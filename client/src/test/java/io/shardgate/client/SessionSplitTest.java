@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import static io.shardgate.protocol.FoldedSequences.foldExactly;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +33,7 @@ class SessionSplitTest {
 
         entries.raiseEntry(LOWER_ID, 3, NO_SEQUENCE, invalidationCount);
 
-        assertThat(entries.getSequence(LOWER_ID)).isEqualTo(NO_SEQUENCE);
+        assertThat(entries.getSequence(LOWER_ID)).isEqualTo(foldExactly(3));
     }
 
     @Test
