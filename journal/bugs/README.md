@@ -4,6 +4,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Sessions and request IDs
 
+- [A write beside a `BADTOKEN` left no entry](write-beside-badtoken-left-no-entry.md)
 - [A lookup by a library of 0.3.0 hid a trade's lost part](earlier-library-lookup-hides-lost-part.md)
 - [`TOKENMERGE` dropped an entry for a library of 0.3.0](merge-drops-entry-of-earlier-library.md)
 - [A stored reply from a cut-off router hid a lost part](stale-router-hides-lost-part.md)
@@ -74,6 +75,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Copies of a reply ended a router](reply-copies.md)
 - [`HRANDFIELD` with `WITHVALUES` in a transaction ended a router](flattened-pairs-end-router.md)
 - [The validation of read-only transactions ended a router](read-validation-without-credit.md)
+- [A write's `HRANDFIELD` depended only on its request ID](sample-depended-on-request-id.md)
 - [A resent pipeline read the state after its own write](resent-read-before-write.md)
 - [Resent reads of a million fields ended a router](resent-reads-ended-router.md)
 - [`AUTH` after `RESET` closed a used connection](reset-closed-used-connection.md)
@@ -217,6 +219,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A late fence reply of an old disk counted as a complete log](late-fence-reply-counted-as-complete.md)
 - [A revoked join hid the replacement of a disk](revoked-join-hides-replacement.md)
 - [Coordinators that returned to their former directories continued an old epoch](coordinator-returns-to-former-directory.md)
+- [A group that lost a disk before its first appointment waited for an operator](lost-disk-before-first-appointment.md)
 - [An old and an empty disk beside old metadata lost a write](old-and-empty-disk-beside-old-metadata.md)
 - [Coordinators in containers could not share the continuity directory](coordinators-in-containers.md)
 - [A copy of the coordinators in another DNS scope overwrote its original](copy-with-equal-addresses.md)
