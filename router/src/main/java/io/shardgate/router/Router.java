@@ -91,6 +91,7 @@ public final class Router implements StateMachine {
     private final ClientScanQueue clientScans;
     private final long startNanos;
     private boolean isIgnoringMapUpdates;
+    private boolean isRefusalRequired;
     private boolean hasLoggedForeignCluster;
 
     public Router(Environment environment, RouterSettings settings) {
@@ -117,7 +118,7 @@ public final class Router implements StateMachine {
         responses = new ResponseHandler(routes, dispatcher);
         monitor = dispatcher.getMonitor();
         poolRefresher = new PoolRefresher(environment, routes, dispatcher);
-        floorAnnouncer = new FloorAnnouncer(environment, routes, route -> learnRoutes(route, null, false));
+        floorAnnouncer = new FloorAnnouncer(environment, routes, route -> learnProbedRoutes(route, null));
 
         transactions = new Transactions(
                 environment,
@@ -277,6 +278,14 @@ public final class Router implements StateMachine {
         isIgnoringMapUpdates = isIgnoring;
     }
 
+    /**
+     * Fault injection: while set, the only message of a storage node that changes a route is the {@code STALE_ROUTE} refusal of a
+     * pending request. Such a router cannot find the successor of a dead primary.
+     */
+    public void setRefusalRequired(boolean isRequired) {
+        isRefusalRequired = isRequired;
+    }
+
     @Override
     public void handleMessage(Peer sender, Message message) {
         if (message instanceof MapUpdate update) {
@@ -318,10 +327,12 @@ public final class Router implements StateMachine {
             }
             case DataRefusal refusal -> {
                 node.recordUtilization(refusal.hints());
-                if (refusal.shardRoute() != null) {
-                    routes.inferSplits(refusal.shardRoute());
+                if (!isRefusalRequired || responses.isAwaitedStaleRouteRefusal(refusal)) {
+                    if (refusal.shardRoute() != null) {
+                        routes.inferSplits(refusal.shardRoute());
+                    }
+                    learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
                 }
-                learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
                 responses.handleRefusal(node, refusal, nowNanos);
                 followHints(node, refusal.hints(), nowNanos);
             }
@@ -337,7 +348,7 @@ public final class Router implements StateMachine {
 
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
-                learnRoutes(null, reply.route(), false);
+                learnProbedRoutes(null, reply.route());
                 reachability.handleRouteReply(node, nowNanos);
             }
             default -> {
@@ -410,6 +421,12 @@ public final class Router implements StateMachine {
         }
         for (ShardRoute route : update.shards()) {
             learnRoutes(route, null, isPublished);
+        }
+    }
+
+    private void learnProbedRoutes(@Nullable ShardRoute shardRoute, @Nullable GroupRoute groupRoute) {
+        if (!isRefusalRequired) {
+            learnRoutes(shardRoute, groupRoute, false);
         }
     }
 

@@ -6,12 +6,16 @@ import static io.shardgate.router.RouterFixture.INITIAL_MAP;
 import static io.shardgate.router.RouterFixture.createRoute;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.router.dispatch.RequestTable;
 import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.testing.FakeEnvironment;
 import io.shardgate.testing.FakeEnvironment.SentMessage;
@@ -57,6 +61,37 @@ class ShardMapTest {
         environment.advanceMillis(150);
         assertThat(environment.takeMessages(MapSubscribe.class))
                 .contains(new SentMessage<>("c0", createSubscription(1)));
+    }
+
+    @Test
+    void learnsFromARouteReplyWhileIgnoringUpdates() {
+        fixture.router.setIgnoringMapUpdates(true);
+        fixture.deliverMessage("a1", new RouteReply(CLUSTER_ID, createRoute(0, 2, "a1", "a2", "a0")));
+        assertThat(findWriteAddress()).isEqualTo("a1");
+    }
+
+    @Test
+    void learnsOnlyFromTheStaleRouteRefusalOfARequestWhileARefusalIsRequired() {
+        GroupRoute route = createRoute(0, 2, "a1", "a2", "a0");
+        fixture.router.setRefusalRequired(true);
+        fixture.deliverMessage("a1", new RouteReply(CLUSTER_ID, route));
+        fixture.deliverMessage(
+                "a2",
+                new DataRefusal(RequestTable.NO_CALL_ID, RefusalReason.STALE_ROUTE, null, route, RouterFixture.HINTS));
+        fixture.submitCommand("INCR b");
+        var firstSend = fixture.takeOnlyRequest();
+        assertThat(firstSend.address()).isEqualTo("a0");
+
+        fixture.sendRefusal(firstSend, RefusalReason.UNAVAILABLE, null, route);
+        environment.advanceMillis(50);
+        fixture.sendRefusal(firstSend, RefusalReason.STALE_ROUTE, null, route);
+        var secondSend = fixture.takeOnlyRequest();
+        assertThat(secondSend.address()).isEqualTo("a0");
+
+        fixture.sendRefusal(secondSend, RefusalReason.STALE_ROUTE, null, route);
+        assertThat(fixture.takeOnlyRequest().address()).isEqualTo("a1");
+        assertThat(environment.getCounter("shardgate_router_stale_route_retries_total"))
+                .isEqualTo(1);
     }
 
     @Test

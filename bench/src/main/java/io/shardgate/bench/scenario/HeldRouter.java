@@ -16,6 +16,13 @@ final class HeldRouter implements AutoCloseable {
 
     private final PipelinedConnection faultConnection;
 
+    /** The argument of {@code FAULT HOLDMAP}. */
+    enum MapHold {
+        OFF,
+        ON,
+        STRICT
+    }
+
     HeldRouter(String address, BenchRun run, EventLoop eventLoop) throws IOException {
         this.address = address;
         ClientSettings settings =
@@ -24,8 +31,8 @@ final class HeldRouter implements AutoCloseable {
         faultConnection = new PipelinedConnection(settings, eventLoop);
     }
 
-    void setMapHeld(boolean isHeld) throws IOException, InterruptedException {
-        Step step = Step.createStep("OK", "FAULT", "HOLDMAP", isHeld ? "ON" : "OFF");
+    void setMapHold(MapHold hold) throws IOException, InterruptedException {
+        Step step = Step.createStep("OK", "FAULT", "HOLDMAP", hold.name());
         step.checkReplies(faultConnection.executeCommands(step.commands()));
     }
 

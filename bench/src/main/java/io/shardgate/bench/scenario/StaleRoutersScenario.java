@@ -16,6 +16,7 @@ import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import io.shardgate.bench.report.ServerSample;
 import io.shardgate.bench.report.ServerUsage;
+import io.shardgate.bench.scenario.HeldRouter.MapHold;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Half of the routers carry the load. The others get no traffic and no map updates while a shard changes its epoch,
- * and then get purchases on that shard, whose refusals are their only source of the new route.
+ * and then get purchases on that shard, whose refusals are their only source of the new route unless its primary was killed.
  */
 final class StaleRoutersScenario implements Scenario {
     private static final int PURCHASES_PER_ROUTER = 4;
@@ -76,6 +77,11 @@ final class StaleRoutersScenario implements Scenario {
             return changes.stream()
                     .filter(change -> change != Change.RESTART && change != Change.KILL_COORDINATORS)
                     .count();
+        }
+
+        /** A router that has seen its primary's connection close asks the other members, and sends no stale write. */
+        boolean expectsRefusal() {
+            return !changes.contains(Change.KILL_PRIMARY);
         }
     }
 
@@ -137,11 +143,12 @@ final class StaleRoutersScenario implements Scenario {
 
     private void runRound(BenchRun run, Round round) throws IOException, InterruptedException {
         Thread.sleep(MAP_UPDATE_DELAY);
-        // Each router must start the round with the current route.
-        sendPurchases(run);
         int groupId = run.refreshTopology().shardGroupIds().get(shardId);
         try (KilledProcesses killed = new KilledProcesses(run)) {
-            setMapsHeld(true);
+            // With ON, a survey of the coordinator or a probe for a slow request can deliver the route before a refusal.
+            setMapHolds(round.expectsRefusal() ? MapHold.STRICT : MapHold.ON);
+            // After these, the event loop of each driver has the current route, and has applied the hold.
+            sendPurchases(run);
             for (Change change : round.changes) {
                 applyChange(run, change, groupId, killed);
             }
@@ -152,7 +159,7 @@ final class StaleRoutersScenario implements Scenario {
                     round.name + ": ms until all routers have finished", (System.nanoTime() - startNanos) / 1e6);
             addChecks(run, round, start, run.sampleServers());
         } finally {
-            setMapsHeld(false);
+            setMapHolds(MapHold.OFF);
         }
         KilledProcesses.waitUntilHealthy(run);
     }
@@ -194,9 +201,9 @@ final class StaleRoutersScenario implements Scenario {
                 .primary();
     }
 
-    private void setMapsHeld(boolean isHeld) throws IOException, InterruptedException {
+    private void setMapHolds(MapHold hold) throws IOException, InterruptedException {
         for (HeldRouter router : heldRouters) {
-            router.setMapHeld(isHeld);
+            router.setMapHold(hold);
         }
     }
 
@@ -224,8 +231,7 @@ final class StaleRoutersScenario implements Scenario {
         run.figures.addValue(round.name + ": stale writes refused", refusalCount);
         checks.add(createRequirement(round.name + ": most extra hops of one router", hopCounts.getMax(), (double)
                 round.countEpochChanges()));
-        // A router that has seen its primary's connection close asks the other members, and sends no stale write.
-        if (!round.changes.contains(Change.KILL_PRIMARY)) {
+        if (round.expectsRefusal()) {
             checks.add(createRequirement(
                     round.name + ": a stale router had no refusal", receivedRefusals.getMin() == 0 ? 1 : 0, 0));
             checks.add(createRequirement(

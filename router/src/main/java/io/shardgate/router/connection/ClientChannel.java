@@ -108,5 +108,5 @@ public interface ClientChannel {
     default void handleProgress() {}
 
     /** Applies a {@code FAULT HOLDMAP} to the process's routers on other threads, if there are any. */
-    default void broadcastIgnoringMapUpdates(boolean isIgnoring) {}
+    default void broadcastIgnoringMapUpdates(boolean isIgnoring, boolean isRefusalRequired) {}
 }

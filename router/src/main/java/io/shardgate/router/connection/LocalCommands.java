@@ -42,13 +42,15 @@ final class LocalCommands {
         if (!router.getSettings().isFaultInjectionEnabled()) {
             throw new CommandException("ERR FAULT needs a router that was started with --enable-fault-injection");
         }
-        boolean isIgnoring = Arguments.isKeyword(arguments[2], "ON");
+        boolean isStrict = Arguments.isKeyword(arguments[2], "STRICT");
+        boolean isIgnoring = isStrict || Arguments.isKeyword(arguments[2], "ON");
         if (!Arguments.isKeyword(arguments[1], "HOLDMAP")
                 || !(isIgnoring || Arguments.isKeyword(arguments[2], "OFF"))) {
-            throw new CommandException("ERR syntax error; expected FAULT HOLDMAP ON|OFF");
+            throw new CommandException("ERR syntax error; expected FAULT HOLDMAP ON|STRICT|OFF");
         }
         router.setIgnoringMapUpdates(isIgnoring);
-        channel.broadcastIgnoringMapUpdates(isIgnoring);
+        router.setRefusalRequired(isStrict);
+        channel.broadcastIgnoringMapUpdates(isIgnoring, isStrict);
         return RespValues.OK;
     }
 }

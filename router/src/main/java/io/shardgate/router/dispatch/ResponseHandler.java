@@ -12,6 +12,7 @@ import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a storage node's reply or refusal completes its request, or where the request goes next. */
 public final class ResponseHandler {
@@ -153,10 +154,20 @@ public final class ResponseHandler {
         }
     }
 
+    public boolean isAwaitedStaleRouteRefusal(DataRefusal refusal) {
+        return refusal.reason() == RefusalReason.STALE_ROUTE && findRefusedRequest(refusal) != null;
+    }
+
+    /** Returns null for the refusal of a probe, or of a send that was abandoned. */
+    private @Nullable RoutedRequest findRefusedRequest(DataRefusal refusal) {
+        RoutedRequest request = requests.findRequest(refusal.callId());
+        return request == null || request.findNode() == null || refusal.callId() != request.lastCallId ? null : request;
+    }
+
     /** The routes in {@code refusal} are already in the routing table. */
     public void handleRefusal(Node node, DataRefusal refusal, long nowNanos) {
-        RoutedRequest request = requests.findRequest(refusal.callId());
-        if (request == null || request.findNode() == null || refusal.callId() != request.lastCallId) {
+        RoutedRequest request = findRefusedRequest(refusal);
+        if (request == null) {
             return;
         }
         RefusalReason reason = refusal.reason();

@@ -412,8 +412,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
-    public void broadcastIgnoringMapUpdates(boolean isIgnoring) {
-        server.broadcastIgnoringMapUpdates(environment, isIgnoring);
+    public void broadcastIgnoringMapUpdates(boolean isIgnoring, boolean isRefusalRequired) {
+        server.broadcastIgnoringMapUpdates(environment, isIgnoring, isRefusalRequired);
     }
 
     /**

@@ -141,10 +141,13 @@ public final class RespServer implements AutoCloseable {
         loops.getFirst().environment().scheduleTask(SCALING_INTERVAL_NANOS, this::scaleLoops);
     }
 
-    void broadcastIgnoringMapUpdates(NettyEnvironment origin, boolean isIgnoring) {
+    void broadcastIgnoringMapUpdates(NettyEnvironment origin, boolean isIgnoring, boolean isRefusalRequired) {
         for (RouterLoop loop : loops) {
             if (!loop.environment().equals(origin)) {
-                loop.environment().execute(() -> loop.router().setIgnoringMapUpdates(isIgnoring));
+                loop.environment().execute(() -> {
+                    loop.router().setIgnoringMapUpdates(isIgnoring);
+                    loop.router().setRefusalRequired(isRefusalRequired);
+                });
             }
         }
     }
