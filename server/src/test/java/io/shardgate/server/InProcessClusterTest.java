@@ -22,6 +22,7 @@ import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.AdminClient;
+import io.shardgate.transport.HandshakeException;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.Ports;
@@ -31,7 +32,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -358,8 +358,10 @@ class InProcessClusterTest {
         AdminRequest request = new AdminRequest(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), command);
         AdminResult result = await().atMost(TIMEOUT)
                 .pollDelay(Duration.ZERO)
-                // As the CLI does, this resends the request with its ID after a close.
-                .ignoreExceptionsMatching(exception -> exception.getCause() instanceof ClosedChannelException)
+                // A starting coordinator closes its accepted connections in NettyEnvironment.announceCoordinators.
+                // As the CLI does, this resends the request with its ID after any failure but a refused handshake.
+                .ignoreExceptionsMatching(
+                        exception -> exception instanceof IOException && !(exception instanceof HandshakeException))
                 .until(
                         () -> ((AdminReply) adminClient.sendRequest(
                                         getAddress("coordinator").toString(), request, TIMEOUT))
