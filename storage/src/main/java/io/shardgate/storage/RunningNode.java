@@ -133,7 +133,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);
         this.recovery = new RecoveryService(context, data, roles);
-        this.receipts = new ReceiptService(data, roles, requests);
+        this.receipts = new ReceiptService(context, data, roles, requests);
         this.reporter = new StatusReporter(context, data, roles);
         this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());

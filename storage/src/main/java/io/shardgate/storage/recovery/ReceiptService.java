@@ -15,6 +15,7 @@ import io.shardgate.core.topology.TransactionPart;
 import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.RequestHandler;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
@@ -26,11 +27,13 @@ import java.util.function.Function;
 
 /** Answers the coordinator's questions about the {@link Receipts} of a primary's shards, from all committed writes, and frees old ones. */
 public final class ReceiptService {
+    private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
     private final RequestHandler requests;
 
-    public ReceiptService(MemberData data, RoleManager roles, RequestHandler requests) {
+    public ReceiptService(NodeContext context, MemberData data, RoleManager roles, RequestHandler requests) {
+        this.context = context;
         this.data = data;
         this.roles = roles;
         this.requests = requests;
@@ -96,8 +99,7 @@ public final class ReceiptService {
         return roles.findServingPrimary() != null && shard.getPhase().isOwner() && !shard.isDamaged();
     }
 
-    private static void sendPage(
-            Peer coordinator, long queryId, ShardState shard, Function<RowReader, Receipts.Page> reader) {
+    private void sendPage(Peer coordinator, long queryId, ShardState shard, Function<RowReader, Receipts.Page> reader) {
         readRows(
                 shard.getReplica(),
                 reader,
@@ -111,23 +113,29 @@ public final class ReceiptService {
     }
 
     /** {@code callback} does not run if the store is damaged. */
-    private static <T> void readRows(ShardReplica replica, Function<RowReader, T> reader, Consumer<T> callback) {
+    private <T> void readRows(ShardReplica replica, Function<RowReader, T> reader, Consumer<T> callback) {
         replica.retainStore();
-        replica.openSnapshot(opened -> {
-            opened.ifPresent(snapshot -> replica.getHandle()
-                    .runTask(
-                            WorkerLane.READ,
-                            _ -> Optional.of(readAndClose(snapshot, reader)),
-                            result -> result.ifPresent(callback)));
-            replica.releaseStore();
+        replica.openSnapshot(opened -> opened.ifPresentOrElse(
+                snapshot -> readSnapshot(replica, snapshot, reader, callback), replica::releaseStore));
+    }
+
+    /** Closes {@code snapshot} and releases the store, also if damage prevents or interrupts the read. */
+    private <T> void readSnapshot(
+            ShardReplica replica, StoreSnapshot snapshot, Function<RowReader, T> reader, Consumer<T> callback) {
+        replica.getHandle().runTask(WorkerLane.READ, _ -> Optional.of(readAndClose(snapshot, reader)), result -> {
+            if (result.isPresent()) {
+                callback.accept(result.get());
+                replica.releaseStore();
+            } else {
+                context.runBlocking(WorkerLane.READ, snapshot::closeSnapshot, replica::releaseStore);
+            }
         });
     }
 
+    /** Leaves {@code snapshot} open if {@code reader} throws. */
     private static <T> T readAndClose(StoreSnapshot snapshot, Function<RowReader, T> reader) {
-        try {
-            return reader.apply(snapshot);
-        } finally {
-            snapshot.closeSnapshot();
-        }
+        T result = reader.apply(snapshot);
+        snapshot.closeSnapshot();
+        return result;
     }
 }
