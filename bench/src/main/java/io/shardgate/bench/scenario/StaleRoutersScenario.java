@@ -145,7 +145,8 @@ final class StaleRoutersScenario implements Scenario {
         Thread.sleep(MAP_UPDATE_DELAY);
         int groupId = run.refreshTopology().shardGroupIds().get(shardId);
         try (KilledProcesses killed = new KilledProcesses(run)) {
-            // With ON, a survey of the coordinator or a probe for a slow request can deliver the route before a refusal.
+            // With ON, a survey of the coordinator or a probe for a slow request can deliver the route before a
+            // refusal.
             setMapHolds(round.expectsRefusal() ? MapHold.STRICT : MapHold.ON);
             // After these, the event loop of each driver has the current route, and has applied the hold.
             sendPurchases(run);
