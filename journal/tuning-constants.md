@@ -410,6 +410,7 @@ Hundreds of routers react to one slow group at once, so each adds little to its 
 
 - While writes wait, a router asks the members for their roles once for every 16 new requests, or once a second.
 - A member that is silent for 100 ms loses its reads to the others. If it still answers first, all are slow, and the router waits 600 ms instead.
+- A responsive member loses a read after 600 ms, or after 4.8 s if its arguments and expected reply reach 4 MiB and at least 9.6 s of its timeout remain.
 - After a coordinator election, a router sends checksums of 64 buckets of its routes, and gets only the buckets that differ.
 
 ### Router memory

@@ -489,6 +489,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [`changes` ran out of heap on one write within the limits](feed-exhausted-its-heap-on-one-write.md)
 - [A resumed feed omitted a write that expired after its start](resumed-feed-omitted-expired-write.md)
 - [After one slow `HRANDFIELD`, equal commands got the same sample](random-sample-repeated.md)
+- [Twelve large draws of `HRANDFIELD` took over two minutes](concurrent-draws-took-minutes.md)
 - [The manual misdated a participant's line in the feed](participant-line-time.md)
 - [`--tag` selected another player under an uninstalled locale](tag-under-missing-locale.md)
 - [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)

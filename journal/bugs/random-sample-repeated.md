@@ -14,6 +14,6 @@ and passes that of a failed draw to one later equal draw. A node honors such an 
 | A sample that is complete only after its attempt's deadline serves one further read | A router accepts a late reply, so two clients still got it |
 | No sharing without a client's read ID | The largest draw then never succeeded in a `CALL` on a busy host, which `CommandLimitsTest` showed |
 
-**Cost.** Equal concurrent draws each run. The router looks for the command's name among the arguments of each read.
+**Cost.** Equal concurrent draws each run, which at first [took minutes](concurrent-draws-took-minutes.md) for the largest. The router looks for the command's name among the arguments of each read.
 
 **Tests.** `RandomSampleTest`, and `DuplicateCallsTest.equalDrawsAreBothSent`.

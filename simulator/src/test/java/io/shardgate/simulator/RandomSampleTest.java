@@ -46,6 +46,20 @@ class RandomSampleTest {
     }
 
     @Test
+    void resendsOfConcurrentDrawsWaitForTheirOwnOriginals() {
+        int drawCount = 4;
+        String counterName = "shardgate_worker_reads_total";
+        long initialCount = scenario.context.coverage().getCount(counterName);
+        int memberCount = stallWorkers().size();
+
+        IntStream.range(0, drawCount).forEach(_ -> scenario.startPipeline(DRAW));
+        scenario.runForMillis(15_000);
+
+        assertThat(scenario.context.coverage().getCount(counterName) - initialCount)
+                .isEqualTo((long) drawCount * memberCount);
+    }
+
+    @Test
     void onlyTheRetryGetsADrawThatOutlastsEachTimeout() {
         assertThat(runWithStalledWorkers("77", "ENTRIES").getText()).startsWith("TRYAGAIN");
 

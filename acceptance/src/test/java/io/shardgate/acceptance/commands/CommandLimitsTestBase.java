@@ -215,6 +215,8 @@ abstract class CommandLimitsTestBase {
             ReplySummary summary = new ReplySummary(input, request.stepDepth());
             summary.readValues(request.replyCount(), 0);
             return summary.toString();
+        } catch (IOException exception) {
+            throw new IOException(description + ": " + exception.getMessage(), exception);
         } finally {
             assertThat(cluster.listProcesses())
                     .filteredOn(process ->

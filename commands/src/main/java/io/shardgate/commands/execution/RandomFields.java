@@ -8,7 +8,6 @@ import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.RandomFieldOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -63,7 +62,9 @@ final class RandomFields {
             sampleFields(hash, count, isDistinct, random, field -> output.accept(field.selectField(options)));
             return;
         }
-        List<SelectedField> fields = new ArrayList<>();
+        PackedByteArrays elements = new PackedByteArrays();
+        int[] nameIndexes = new int[(int) count];
+        int[] selectedCount = {0};
         IntSupplier repetitionCounts = createRepetitionCounts(hash.getFieldCount(), count, isDistinct, random);
         long[] selectedBytes = {0};
         hash.visitFields((name, value) -> {
@@ -72,11 +73,28 @@ final class RandomFields {
                 SelectedField field = new Candidate(name, value).selectField(options);
                 selectedBytes[0] += name.length + (field.value == null ? 0 : field.value.length);
                 reply.getBudget().checkReplySize(reply.getSize() + selectedBytes[0]);
-                fields.addAll(Collections.nCopies(repetitionCount, field));
+                Arrays.fill(nameIndexes, selectedCount[0], selectedCount[0] + repetitionCount, elements.getSize());
+                selectedCount[0] += repetitionCount;
+                elements.addArray(name);
+                if (field.value != null) {
+                    elements.addArray(field.value);
+                }
             }
         });
-        Collections.shuffle(fields, random);
-        fields.forEach(output);
+        shuffleIndexes(nameIndexes, random);
+        for (int index : nameIndexes) {
+            output.accept(new SelectedField(
+                    elements.copyArray(index), options.hasValues() ? elements.copyArray(index + 1) : null));
+        }
+    }
+
+    private static void shuffleIndexes(int[] indexes, RandomGenerator random) {
+        for (int size = indexes.length; size > 1; size--) {
+            int position = random.nextInt(size);
+            int lastIndex = indexes[size - 1];
+            indexes[size - 1] = indexes[position];
+            indexes[position] = lastIndex;
+        }
     }
 
     /** Returns, for each of {@code fieldCount} fields in turn, how often a uniform sample of {@code count} has it. */

@@ -40,6 +40,9 @@ final class RoutedRequest {
 
     private static final int MAX_RESEND_TIMEOUT_SHIFT = 3;
 
+    /** A read with this many bytes of arguments and expected reply can outlast the first resend timeout on a healthy member. */
+    private static final int MIN_LONG_READ_BYTES = 4 << 20;
+
     // A write passes the queues of two members, and its group needs large batches for its full rate.
     private static final int WRITE_DELAY_DIVISOR = 4;
     private static final int READ_DELAY_DIVISOR = 16;
@@ -231,7 +234,12 @@ final class RoutedRequest {
     /** The timeout grows, so that a slow command is not executed many times in parallel. */
     long computeResendTimeoutNanos() {
         long baseNanos = isWrite ? AdmissionLimits.REQUEST_TIMEOUT_NANOS : AdmissionLimits.READ_RESEND_NANOS;
-        return baseNanos << Math.clamp(overdueSendCount - 1, 0, MAX_RESEND_TIMEOUT_SHIFT);
+        long maxNanos = baseNanos << MAX_RESEND_TIMEOUT_SHIFT;
+        // The other members would run such a read to its end, and the next one would wait for them.
+        boolean isLongRead = !isWrite && (long) requestBytes + expectedReplyBytes >= MIN_LONG_READ_BYTES;
+        return isLongRead && shardRequest.clientDeadlineNanos() - sendNanos >= 2 * maxNanos
+                ? maxNanos
+                : baseNanos << Math.clamp(overdueSendCount - 1, 0, MAX_RESEND_TIMEOUT_SHIFT);
     }
 
     /** Returns whether the primary should return the next send if it stalls there. */

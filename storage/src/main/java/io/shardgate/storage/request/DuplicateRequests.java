@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.command.RandomFieldOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -33,6 +34,10 @@ final class DuplicateRequests {
         call.duplicateHash = call.isWrite()
                 ? Arrays.hashCode(request.requestId())
                 : Arrays.deepHashCode(request.arguments()) + request.flowId();
+        if (!call.isWrite() && RandomFieldOptions.mayDrawSample(request.arguments())) {
+            // Equal draws are different reads, each with its own resends.
+            call.duplicateHash += Long.hashCode(request.readId());
+        }
         StorageRequest original = originalsByHash.putIfAbsent(call.duplicateHash, call);
         if (original == null
                 || original.hasStoredReply
