@@ -69,6 +69,13 @@ final class DirectoryStore implements ObjectStore {
                 .toList();
     }
 
+    /** A listing would read the names of the whole retention. */
+    @Override
+    public boolean hasAllObjects(String directory, List<String> names) {
+        return names.stream()
+                .allMatch(name -> Files.exists(root.resolve(directory).resolve(name)));
+    }
+
     @Override
     public void deleteObjects(String directory, String afterName, String beforeName) throws IOException {
         for (String fileName : listFileNames(directory)) {

@@ -123,6 +123,20 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
                 .toList();
     }
 
+    public boolean hasAllSegments(List<SegmentName> names) throws IOException {
+        for (int shardId :
+                names.stream().mapToInt(SegmentName::shardId).distinct().toArray()) {
+            List<String> shardNames = names.stream()
+                    .filter(name -> name.shardId() == shardId)
+                    .map(SegmentName::formatName)
+                    .toList();
+            if (!store.hasAllObjects(formatName(SegmentName.formatDirectory(shardId)), shardNames)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public void writeSegment(SegmentName name, List<ArchivedWrite> writes) throws IOException {
         writeObject(name.formatPath(), EntryLists.encodeWrites(writes));
     }
@@ -145,6 +159,14 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         String prefix = name.formatPrefix() + PART_PREFIX;
         Set<String> names = Set.copyOf(store.listObjects(directory, prefix, prefix + ABOVE_ALL_NAMES));
         return IntStream.range(0, partCount).allMatch(partIndex -> names.contains(prefix + partIndex));
+    }
+
+    /** Throws a {@link DamagedArchiveException} unless the index and all parts exist. */
+    public void requireCheckpoint(CheckpointName name) throws IOException {
+        if (!hasAllParts(name, readIndex(name).firstKeys().size())) {
+            requireMarker("the archive");
+            throw createMissingException(name.formatPath(PART_PREFIX + "*"));
+        }
     }
 
     public void writeIndex(CheckpointName name, CheckpointIndex index) throws IOException {

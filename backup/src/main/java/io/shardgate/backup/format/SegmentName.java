@@ -20,7 +20,10 @@ public record SegmentName(int shardId, long previousSequence, long lastSequence)
     }
 
     public String formatPath() {
-        return formatDirectory(shardId) + "/" + ClusterArchive.formatNumber(lastSequence) + "-after-"
-                + ClusterArchive.formatNumber(previousSequence);
+        return formatDirectory(shardId) + "/" + formatName();
+    }
+
+    String formatName() {
+        return ClusterArchive.formatNumber(lastSequence) + "-after-" + ClusterArchive.formatNumber(previousSequence);
     }
 }

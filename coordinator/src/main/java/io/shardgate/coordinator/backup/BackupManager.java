@@ -237,7 +237,12 @@ public final class BackupManager {
     public List<String> listProblems() {
         if (!isLate()) {
             String conflict = activity == null ? "" : activity.catalog.getConflictProblem();
-            return conflict.isEmpty() ? List.of() : List.of("the backup has suspect points: " + conflict);
+            if (!conflict.isEmpty()) {
+                return List.of("the backup has suspect points: " + conflict);
+            }
+            return getMissingObjectProblem().isEmpty()
+                    ? List.of()
+                    : List.of("the backup repeats an upload: " + getMissingObjectProblem());
         } else if (!originalUrl.isEmpty()) {
             return List.of(describeMissingBackup());
         }
@@ -295,6 +300,10 @@ public final class BackupManager {
         context.writer.putEntry(new BackupRecord(settings, pointNumber));
     }
 
+    private String getMissingObjectProblem() {
+        return activity == null ? "" : activity.catalog.getMissingObjectProblem();
+    }
+
     private Activity createActivity(long ageMillis) {
         BackupContext backupContext = new BackupContext(context, state, settings);
         return new Activity(
@@ -309,12 +318,16 @@ public final class BackupManager {
 
     private void applySettings(BackupSettings newSettings) {
         long ageMillis = newSettings.equals(settings) ? getAgeMillis() : 0;
+        String missingObjectProblem = newSettings.backupId() == settings.backupId() ? getMissingObjectProblem() : "";
         if (activity != null) {
             activity.context.stopTasks();
         }
         settings = newSettings;
         originalUrl = "";
         activity = settings.isRunning() ? createActivity(ageMillis) : null;
+        if (activity != null) {
+            activity.catalog.setMissingObjectProblem(missingObjectProblem);
+        }
         sendNotices();
     }
 

@@ -4,11 +4,14 @@ import io.shardgate.backup.ShardChains;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.backup.format.SegmentName;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.core.message.BackupMessage.GroupCut;
 import io.shardgate.core.message.BackupMessage.LogContent;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadState;
+import io.shardgate.core.message.BackupMessage.UploadedRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +49,7 @@ final class BackupRun {
     /** The uploads of one cut. */
     private final class Round {
         final ClusterCut cut;
+        final List<SegmentName> uploadedSegments = new ArrayList<>();
         int runningUploadCount;
         String failure = "";
 
@@ -84,7 +88,11 @@ final class BackupRun {
                 failure = reply.problem();
             } else {
                 uploadedIndexes.put(groupId, groupCut.commitIndex());
-                reply.ranges().forEach(chains::addRange);
+                for (UploadedRange range : reply.ranges()) {
+                    chains.addRange(range);
+                    uploadedSegments.add(
+                            new SegmentName(range.shardId(), range.previousSequence(), range.lastSequence()));
+                }
             }
             if (reply.state() == UploadState.LOG_MISSING) {
                 LOGGER.warn("the backup of groupId={} continues from new checkpoints: {}", groupId, reply.problem());
@@ -109,6 +117,7 @@ final class BackupRun {
                     cut,
                     chooseKind(shards),
                     shards,
+                    uploadedSegments,
                     indexes,
                     () -> {
                         chains.setPublished(true);
@@ -162,7 +171,7 @@ final class BackupRun {
         lastPoint.ifPresent(
                 point -> point.groups().forEach(log -> uploadedIndexes.put(log.groupId(), log.lastIndex())));
         this.archivedIndexes = Map.copyOf(uploadedIndexes);
-        this.chains = new ShardChains(lastPoint.map(RestorePoint::shards).orElse(List.of()));
+        this.chains = new ShardChains(catalog.listContinuedChains());
         this.checkpoints = new CheckpointScheduler(context, chains, this::startRound);
     }
 

@@ -2,6 +2,7 @@ package io.shardgate.coordinator.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.backup.ChainExtension;
 import io.shardgate.backup.MissingPoints;
 import io.shardgate.backup.Retention;
 import io.shardgate.backup.SuspectPoints;
@@ -15,6 +16,7 @@ import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ArchivedLog;
 import io.shardgate.backup.format.RestorePoint.RetentionRule;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.backup.format.SegmentName;
 import io.shardgate.core.admin.BackupStatus;
 import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
@@ -24,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -41,10 +44,13 @@ final class PointCatalog {
     private static final long RETRY_DELAY_MILLIS = 1_000;
     private static final long MAX_EXPIRY_INTERVAL_MILLIS = 600_000;
     private static final long CONFLICT_POLL_INTERVAL_MILLIS = 30_000;
+    private static final long MAX_RELOAD_DELAY_MILLIS = 10_000;
 
+    /** {@code previousChains} are those that {@code lastPoint} continues, or empty if they are unknown. */
     private record Listing(
             List<PointName> names,
             @Nullable RestorePoint lastPoint,
+            List<ShardChain> previousChains,
             List<StoreDifference> differences,
             long recordedNumber) {}
 
@@ -80,6 +86,12 @@ final class PointCatalog {
     /** What another cluster with this ID had recorded by the last poll, or an empty string. */
     private String conflictProblem = "";
 
+    /** Describes an uploaded object that the archive has lacked since the last restore point, or is empty. */
+    private String missingObjectProblem = "";
+
+    /** The shards whose chains in the loaded point lack an object. */
+    private Set<Integer> incompleteShardIds = Set.of();
+
     /**
      * @param pointListener receives the number of each written point
      * @param changeListener runs instead of a write if the archive is no longer the one that was loaded
@@ -97,28 +109,52 @@ final class PointCatalog {
         this.progressMillis = context.getMillis() - ageMillis;
     }
 
-    /** Retries until it succeeds. */
+    /** Retries until it succeeds. The writer of the last point may have failed before it had found that point's objects. */
     void loadPoints(Runnable callback) {
+        Consumer<String> failureCallback = reason -> {
+            problem = reason;
+            context.scheduleTask(RETRY_DELAY_MILLIS, () -> loadPoints(callback));
+        };
         context.callArchive(
                 PointCatalog::readListing,
                 listing -> {
-                    lastPoint = listing.lastPoint();
-                    knownDifferences = listing.differences();
-                    recordedNumber = Math.max(recordedNumber, listing.recordedNumber());
-                    listing.names().forEach(this::recordName);
-                    if (findContinuedPoint().isPresent() && latestMillis > 0) {
-                        progressMillis = context.getMillis()
-                                - Math.max(0, context.coordinator.getWallClockMillis() - latestMillis);
-                    }
-                    problem = "";
-                    expirePoints();
-                    context.scheduleTask(CONFLICT_POLL_INTERVAL_MILLIS, this::pollConflicts);
-                    callback.run();
+                    RestorePoint point = listing.lastPoint();
+                    ExtensionCheck.startCheck(
+                            context,
+                            point == null || point.backupId() != context.settings.backupId()
+                                    ? List.of()
+                                    : ChainExtension.listExtensions(
+                                            listing.previousChains(), point.shards(), List.of()),
+                            problemsByShardId -> {
+                                incompleteShardIds = problemsByShardId.keySet();
+                                recordMissingObjects(problemsByShardId);
+                                applyListing(listing);
+                                callback.run();
+                            },
+                            failureCallback);
                 },
-                reason -> {
-                    problem = reason;
-                    context.scheduleTask(RETRY_DELAY_MILLIS, () -> loadPoints(callback));
-                });
+                failureCallback);
+    }
+
+    private void applyListing(Listing listing) {
+        lastPoint = listing.lastPoint();
+        knownDifferences = listing.differences();
+        recordedNumber = Math.max(recordedNumber, listing.recordedNumber());
+        listing.names().forEach(this::recordName);
+        if (findContinuedPoint().isPresent() && latestMillis > 0) {
+            progressMillis = context.getMillis() - Math.max(0, context.coordinator.getWallClockMillis() - latestMillis);
+        }
+        problem = "";
+        expirePoints();
+        context.scheduleTask(CONFLICT_POLL_INTERVAL_MILLIS, this::pollConflicts);
+    }
+
+    /** Returns the chains of {@link #findContinuedPoint} that have their objects. The other shards begin new chains. */
+    List<ShardChain> listContinuedChains() {
+        return findContinuedPoint().stream()
+                .flatMap(point -> point.shards().stream())
+                .filter(chain -> !incompleteShardIds.contains(chain.shardId()))
+                .toList();
     }
 
     Optional<RestorePoint> findContinuedPoint() {
@@ -213,6 +249,7 @@ final class PointCatalog {
             ClusterCut cut,
             PointName.Kind kind,
             List<ShardChain> shards,
+            List<SegmentName> uploadedSegments,
             Map<Integer, Long> logIndexes,
             Runnable callback,
             Consumer<String> failureCallback) {
@@ -236,38 +273,87 @@ final class PointCatalog {
         boolean isStarting = lastPoint != null
                 && findContinuedPoint().isEmpty()
                 && findPointOfNewerBackup().isEmpty();
-        Set<PointName> ownNames = Set.copyOf(recentNames);
-        recentNames.add(name);
-        context.callArchive(
-                archive -> {
-                    boolean isContinuous = canContinue(archive, previous, ownNames);
-                    if (isContinuous) {
-                        if (isStarting) {
-                            WriterConflicts.resolveConflicts(archive, requireNonNull(previous), cut::lacksWritesOf);
+        List<ChainExtension> extensions =
+                ChainExtension.listExtensions(listContinuedChains(), shards, uploadedSegments);
+        Runnable confirmation = () -> {
+            lastPoint = point;
+            incompleteShardIds = Set.of();
+            knownDifferences = point.differences();
+            conflictProblem = isStarting ? "" : conflictProblem;
+            recordName(name);
+            pointListener.accept(name.number());
+            if (name.isConsistent()) {
+                hasOwnRestorePoint = true;
+                missingObjectProblem = "";
+                progressMillis = context.getMillis();
+            }
+            callback.run();
+        };
+        Runnable write = () -> {
+            Set<PointName> ownNames = Set.copyOf(recentNames);
+            recentNames.add(name);
+            context.callArchive(
+                    archive -> {
+                        boolean isContinuous = canContinue(archive, previous, ownNames);
+                        if (isContinuous) {
+                            if (isStarting) {
+                                WriterConflicts.resolveConflicts(archive, requireNonNull(previous), cut::lacksWritesOf);
+                            }
+                            archive.writePoint(name, point);
+                            archive.recordLastPoint(name, point.differences());
                         }
-                        archive.writePoint(name, point);
-                        archive.recordLastPoint(name, point.differences());
+                        return isContinuous;
+                    },
+                    isWritten -> {
+                        if (isWritten) {
+                            // The archive may have returned to an earlier state between the first check and the write.
+                            requireObjects(extensions, confirmation, failureCallback);
+                        } else {
+                            LOGGER.warn(
+                                    "the archive has changed since point={}; reading it again", context.lastPointName);
+                            changeListener.run();
+                        }
+                    },
+                    failureCallback);
+        };
+        requireObjects(extensions, write, failureCallback);
+    }
+
+    /** After a missing object, the backup continues from the archive's last point, whose later log the members have kept. */
+    private void requireObjects(List<ChainExtension> extensions, Runnable callback, Consumer<String> failureCallback) {
+        ExtensionCheck.startCheck(
+                context,
+                extensions,
+                problemsByShardId -> {
+                    if (problemsByShardId.isEmpty()) {
+                        callback.run();
+                    } else {
+                        recordMissingObjects(problemsByShardId);
+                        context.scheduleTask(
+                                Math.min(MAX_RELOAD_DELAY_MILLIS, context.settings.intervalMillis()), changeListener);
                     }
-                    return isContinuous;
-                },
-                isWritten -> {
-                    if (!isWritten) {
-                        LOGGER.warn("the archive has changed since point={}; reading it again", context.lastPointName);
-                        changeListener.run();
-                        return;
-                    }
-                    lastPoint = point;
-                    knownDifferences = point.differences();
-                    conflictProblem = isStarting ? "" : conflictProblem;
-                    recordName(name);
-                    pointListener.accept(name.number());
-                    if (name.isConsistent()) {
-                        hasOwnRestorePoint = true;
-                        progressMillis = context.getMillis();
-                    }
-                    callback.run();
                 },
                 failureCallback);
+    }
+
+    private void recordMissingObjects(NavigableMap<Integer, String> problemsByShardId) {
+        if (!problemsByShardId.isEmpty()) {
+            missingObjectProblem = problemsByShardId.firstEntry().getValue()
+                    + " after its upload, so it has returned to an earlier state, or a member writes to another archive";
+            LOGGER.warn(
+                    "the backup repeats the uploads of shardIds={}: {}",
+                    problemsByShardId.keySet(),
+                    missingObjectProblem);
+        }
+    }
+
+    String getMissingObjectProblem() {
+        return missingObjectProblem;
+    }
+
+    /** Continues the report of the catalog that this one replaces. */
+    void setMissingObjectProblem(String missingObjectProblem) {
+        this.missingObjectProblem = missingObjectProblem;
     }
 
     RetentionRule getRetentionRule() {
@@ -280,7 +366,10 @@ final class PointCatalog {
     }
 
     String getProblem() {
-        return problem.isEmpty() ? conflictProblem : problem;
+        return Stream.of(problem, missingObjectProblem)
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse(conflictProblem);
     }
 
     String getConflictProblem() {
@@ -321,11 +410,27 @@ final class PointCatalog {
         List<StoreDifference> differences = List.of();
         try {
             differences = SuspectPoints.readKnownDifferences(archive, names);
-            return new Listing(
-                    names, names.isEmpty() ? null : archive.readPoint(names.getLast()), differences, recordedNumber);
+            RestorePoint lastPoint = names.isEmpty() ? null : archive.readPoint(names.getLast());
+            List<ShardChain> previousChains =
+                    lastPoint == null ? List.of() : readPreviousChains(archive, names, lastPoint);
+            return new Listing(names, lastPoint, previousChains, differences, recordedNumber);
         } catch (DamagedArchiveException e) {
             LOGGER.warn("the backup continues from new checkpoints: {}", e.getMessage());
-            return new Listing(names, null, differences, recordedNumber);
+            return new Listing(names, null, List.of(), differences, recordedNumber);
+        }
+    }
+
+    /** A number can have several points, and then the one that {@code lastPoint} continues is unknown. */
+    private static List<ShardChain> readPreviousChains(
+            ClusterArchive archive, List<PointName> names, RestorePoint lastPoint) throws IOException {
+        List<PointName> previousNames = names.stream()
+                .filter(name -> name.number() == names.getLast().number() - 1)
+                .toList();
+        try {
+            RestorePoint previous = previousNames.size() == 1 ? archive.readPoint(previousNames.getFirst()) : null;
+            return previous != null && previous.backupId() == lastPoint.backupId() ? previous.shards() : List.of();
+        } catch (DamagedArchiveException _) {
+            return List.of();
         }
     }
 

@@ -62,7 +62,6 @@ final class LogUpload extends Upload {
     private final ArrayDeque<Segment> unwrittenSegments = new ArrayDeque<>();
     private final Map<Integer, Segment> openSegments = new HashMap<>();
     private final List<UploadedRange> ranges = new ArrayList<>();
-    private final Map<Integer, Integer> lastRangeIndexes = new HashMap<>();
     private final Map<Integer, Long> erasureSequences = new HashMap<>();
     private long nextIndex;
     private long batchBytes;
@@ -125,22 +124,10 @@ final class LogUpload extends Upload {
         segment.byteCount += payload.length;
     }
 
+    /** Each segment has its own range, from which the coordinator derives its name. */
     private void addRange(Segment segment) {
-        Integer index = lastRangeIndexes.get(segment.shardId);
-        if (index != null && ranges.get(index).lastSequence() == segment.previousSequence) {
-            UploadedRange last = ranges.get(index);
-            ranges.set(
-                    index,
-                    new UploadedRange(
-                            segment.shardId,
-                            last.previousSequence(),
-                            segment.getLastSequence(),
-                            last.byteCount() + segment.byteCount));
-        } else {
-            lastRangeIndexes.put(segment.shardId, ranges.size());
-            ranges.add(new UploadedRange(
-                    segment.shardId, segment.previousSequence, segment.getLastSequence(), segment.byteCount));
-        }
+        ranges.add(new UploadedRange(
+                segment.shardId, segment.previousSequence, segment.getLastSequence(), segment.byteCount));
     }
 
     private void writeSegments() {
