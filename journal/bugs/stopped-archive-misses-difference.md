@@ -1,12 +1,22 @@
-# A stopped backup's archive does not learn of a scrub's difference
+# A stopped backup's archive did not learn of a scrub's difference
 
 **Found by** an independent model tester of the operator's tools, from reading the code.
 
-**Symptom.** In the simulator, a backup uploaded the checkpoint of an altered store and was stopped. A scrub then quarantined that store, but the point did not become suspect.
+**Symptom.** A backup uploaded the checkpoint of an altered store and was stopped. A scrub then quarantined that store, but the point did not become suspect.
 
-**Cause.** Only a new point carries a difference into the archive, and a restore reads nothing but the archive. A backup that starts again at the same URL records it.
+**Cause.** Only a new point carried a difference into the archive, and a restore reads nothing but the archive.
 
-**Open.** No fix was built. The cluster would have to remember every former archive and write to it after `backup stop`, which promises to leave the archive as it is, and on which a stopped copy of a cluster relies.
-Comparing each checkpoint with a second member's store before its point would remove the cause, at the cost of a scrub for each checkpoint.
+**Fix.** The settings, of which each member has a copy, keep the URLs of the stopped backups. A primary adds its differences to its `BackupReport`, and the coordinator adds each new one to the
+`last-point` of those archives, which restores and `backup verify` read. It checks again after two minutes, because the stopped backup's last write may arrive late. `status` has a problem until each archive
+has the difference. `backup stop` forgets the archives whose last call has failed, and says so.
 
-**Test.** The expected failure `OutvotedPointRestoreTest.differenceAfterTheLastBackupHasStoppedMakesItsPointsSuspect`.
+**Rejected.** Polling with a `CutRequest`: it would end a primary's hold for a restore. A further point instead of `last-point`: a stopped copy of the cluster would extend the original's chain of points.
+A first version kept every reported difference. A point lists only the last one of a shard and group, so after two differences and a stop, all points would have been suspect.
+
+**Cost.** Two optional fields with tag 1020. A stopped archive is no longer left unchanged, and a deleted one becomes a problem in `status` once any scrub has found a difference.
+A stopped copy of the cluster whose own scrub finds a difference marks the original's points, until the original writes its next one.
+
+**Limits.** A backup that release 0.3.0 has stopped is unknown, as is that of a cluster from before its restore. Only `last-point` has the mark, so if it is deleted, the mark returns with the next election.
+
+**Tests.** `OutvotedPointRestoreTest.differenceAfterTheLastBackupHasStoppedMakesItsPointsSuspect` and the four tests after it, and on real processes
+`ShardResolveTest.differenceMakesThePointsOfAStoppedBackupSuspectWhileAnotherRuns`.

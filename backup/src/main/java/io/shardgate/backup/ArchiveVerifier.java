@@ -113,6 +113,18 @@ public final class ArchiveVerifier {
             }
             previous = point;
         }
+        if (previous != null) {
+            addDifferencesAfterStop(previous, names.getLast());
+        }
+    }
+
+    /** See {@link SuspectPoints#recordDifferences}. */
+    private void addDifferencesAfterStop(RestorePoint lastPoint, PointName lastName) throws IOException {
+        MissingPoints.findIntactRecord(archive).stream()
+                .filter(recorded -> recorded.getNumber() >= lastName.number())
+                .flatMap(recorded -> recorded.differences().stream())
+                .filter(difference -> !lastPoint.differences().contains(difference))
+                .forEach(difference -> lastSuspectPoints.put(difference.shardId(), lastName));
     }
 
     private static boolean hasSolePredecessor(List<PointName> names, int index) {

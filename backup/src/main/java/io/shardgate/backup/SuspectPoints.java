@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds out why the intact objects of a point may yet have other data than its cluster had. Every restore must ask. */
 public final class SuspectPoints {
@@ -67,6 +68,27 @@ public final class SuspectPoints {
                 return List.of();
             }
             throw e;
+        }
+    }
+
+    /** Adds {@code differences} to the {@link LastPoint} of an archive that gets no further point. Writes only if one is new. */
+    public static void recordDifferences(ClusterArchive archive, List<StoreDifference> differences) throws IOException {
+        List<PointName> names = archive.listPoints();
+        if (names.isEmpty()) {
+            return;
+        }
+        List<StoreDifference> knownDifferences = readKnownDifferences(archive, names);
+        if (!knownDifferences.containsAll(differences)) {
+            // The record must go on showing that the newest points were deleted.
+            PointName lastName = MissingPoints.findIntactRecord(archive)
+                    .flatMap(recorded -> PointName.parseName(recorded.pointName()))
+                    .filter(name -> name.number() > names.getLast().number())
+                    .orElse(names.getLast());
+            archive.recordLastPoint(
+                    lastName,
+                    Stream.concat(knownDifferences.stream(), differences.stream())
+                            .distinct()
+                            .toList());
         }
     }
 

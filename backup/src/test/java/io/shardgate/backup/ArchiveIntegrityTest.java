@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An archive that is unmounted, full or damaged. A symbolic link models the mount. */
 class ArchiveIntegrityTest {
-    private static final BackupSettings SETTINGS = new BackupSettings(1, 1, 1, "", 1_000, 1_000, 0, 0);
+    private static final BackupSettings SETTINGS = new BackupSettings(1, 1, 1, "", 1_000, 1_000, 0, 0, List.of());
 
     @TempDir
     private Path directory;

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveTest {
-    private static final BackupSettings SETTINGS = new BackupSettings(1, 1, 1, "", 1_000, 60_000, 0, 0);
+    private static final BackupSettings SETTINGS = new BackupSettings(1, 1, 1, "", 1_000, 60_000, 0, 0, List.of());
 
     @TempDir
     private Path directory;

@@ -6,6 +6,7 @@ import io.shardgate.backup.ArchiveVerifier;
 import io.shardgate.backup.SuspectPoints;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.BackupMessage.CutRequest;
@@ -16,10 +17,12 @@ import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +68,6 @@ class OutvotedPointRestoreTest {
     }
 
     @Test
-    @ExpectedFailure("the reasons to suspect the stopped backup's point")
     void differenceAfterTheLastBackupHasStoppedMakesItsPointsSuspect() throws IOException {
         scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
         waitForQuarantine();
@@ -74,6 +76,71 @@ class OutvotedPointRestoreTest {
         assertThat(listReasons(firstPoint))
                 .as("the reasons to suspect the stopped backup's point")
                 .isNotEmpty();
+        assertThat(ArchiveVerifier.verifyArchive(archive, _ -> {}).problems())
+                .singleElement()
+                .asString()
+                .contains("shardId=0", "wrong rows");
+        assertThat(listStoppedBackupProblems()).isEmpty();
+
+        scenario.cluster.runCommand(START, AdminResult.Done.class);
+        assertOnlyEarlierPointsAreSuspect();
+    }
+
+    @Test
+    void statusHasAProblemUntilTheStoppedArchiveHasTheDifferenceAlsoAfterAnElection() throws IOException {
+        stopBackupAndFindDifferenceDuringAnOutage();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        scenario.runForMillis(30_000);
+        assertThat(listStoppedBackupProblems()).hasSize(1);
+
+        scenario.cluster.getArchive().setFailureProbability(0);
+        scenario.runForMillis(10_000);
+
+        assertThat(listReasons(firstPoint)).isNotEmpty();
+        assertThat(listStoppedBackupProblems()).isEmpty();
+    }
+
+    @Test
+    void secondStopEndsTheProblemOfAnUnreachableArchive() {
+        stopBackupAndFindDifferenceDuringAnOutage();
+
+        AdminResult.Done result = scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        scenario.runForMillis(10_000);
+
+        assertThat(result.toString()).contains(SimulatedArchive.URL, "wrong rows");
+        assertThat(listStoppedBackupProblems()).isEmpty();
+    }
+
+    @Test
+    void differenceIsRecordedAgainAfterALateWriteOfTheStoppedBackup() throws IOException {
+        scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        waitForQuarantine();
+        scenario.runForMillis(15_000);
+
+        archive.recordLastPoint(archive.listPoints().getLast(), List.of());
+        scenario.runForMillis(120_000);
+
+        assertThat(listReasons(firstPoint)).isNotEmpty();
+    }
+
+    @Test
+    void stopAfterTwoArchivedDifferencesChangesNoObject() throws IOException {
+        waitForQuarantine();
+        scenario.runForMillis(15_000);
+        RestorePoint earlierPoint = archive.readPoint(archive.listPoints().getLast());
+        follower.alterStore(DamageScenario.findStoreId(follower, 0), 0);
+        scenario.runForMillis(30_000);
+        assertThat(archive.readPoint(archive.listPoints().getLast()).listDifferencesSince(earlierPoint))
+                .hasSize(1);
+        scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        Map<String, byte[]> objects =
+                new TreeMap<>(scenario.cluster.getArchive().getObjects());
+
+        scenario.runForMillis(15_000);
+
+        assertThat(scenario.cluster.getArchive().getObjects()).isEqualTo(objects);
+        assertThat(listStoppedBackupProblems()).isEmpty();
     }
 
     @ParameterizedTest
@@ -107,6 +174,20 @@ class OutvotedPointRestoreTest {
         hold.endFault();
 
         assertOnlyEarlierPointsAreSuspect();
+    }
+
+    private void stopBackupAndFindDifferenceDuringAnOutage() {
+        scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        scenario.cluster.getArchive().setFailureProbability(1);
+        waitForQuarantine();
+        scenario.runForMillis(15_000);
+        assertThat(listStoppedBackupProblems()).singleElement().asString().contains("injected failure");
+    }
+
+    private List<String> listStoppedBackupProblems() {
+        return scenario.cluster.fetchStatus().problems().stream()
+                .filter(problem -> problem.contains("stopped backup"))
+                .toList();
     }
 
     private void waitForQuarantine() {

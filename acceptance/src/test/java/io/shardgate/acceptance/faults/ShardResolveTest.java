@@ -2,6 +2,7 @@ package io.shardgate.acceptance.faults;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
+import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
 import static io.shardgate.acceptance.operations.ContinuousBackupCommandTest.waitForRestorePoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -50,6 +51,33 @@ class ShardResolveTest {
             try (Jedis client = cluster.connectJedis(0)) {
                 assertThat(client.mget("a", "b", "c", "d")).containsOnly("sword");
             }
+        }
+    }
+
+    @Test
+    void differenceMakesThePointsOfAStoppedBackupSuspectWhileAnotherRuns(@TempDir Path directory) throws IOException {
+        String stoppedUrl = "file://" + directory.resolve("stopped");
+        try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, SHARD_COUNT, "--scrub-interval", "1s")) {
+            writeEqualStores(cluster);
+            cluster.runCommand("backup", "start", "--to", stoppedUrl, "--interval", "300ms")
+                    .assertSuccess();
+            cluster.runCommand("backup", "stop").assertSuccess();
+            cluster.runCommand("backup", "start", "--to", "file://" + directory.resolve("running"))
+                    .assertSuccess();
+            runShardgate("backup", "verify", "--from", stoppedUrl).assertSuccess();
+            String followerId = cluster.getMemberId(0, "asyncFollower");
+            cluster.waitUntilHealthy();
+            cluster.terminateNode(followerId);
+            replaceFirstStore(cluster, followerId, 1);
+            cluster.startNode(followerId);
+
+            await().atMost(WAIT_TIMEOUT)
+                    .untilAsserted(() -> runShardgate("backup", "verify", "--from", stoppedUrl)
+                            .assertFailure("shardId=0", "wrong rows"));
+        }
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1)) {
+            cluster.runCommand("backup", "restore", "--from", stoppedUrl)
+                    .assertFailure("shardId=0", "wrong rows", "--allow-suspect-point");
         }
     }
 

@@ -142,6 +142,7 @@ public final class StatusBuilder {
         problems.addAll(CapacityCheck.listProblems(state));
         problems.addAll(pools.listProblems());
         problems.addAll(backups.listProblems());
+        problems.addAll(backups.listStoppedArchiveProblems());
         problems.addAll(placement.listProblems());
         state.getNodes().values().stream()
                 .filter(node -> node.isRunning() && node.getPeer() instanceof RelayedPeer)

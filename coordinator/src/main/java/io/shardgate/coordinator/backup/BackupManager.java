@@ -18,6 +18,7 @@ import io.shardgate.core.message.BackupMessage.BackupNotice;
 import io.shardgate.core.message.BackupMessage.BackupReport;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.BackupSettings;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the backup with the newest settings that the metadata or any member has for this cluster ID, and executes its commands. */
@@ -69,6 +71,7 @@ public final class BackupManager {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final GroupSupervisors supervisors;
+    private final StoppedArchives stoppedArchives;
     private final Map<String, Creation> creationsByUrl = new HashMap<>();
     private BackupSettings settings = BackupSettings.NONE;
     private @Nullable Activity activity;
@@ -91,11 +94,12 @@ public final class BackupManager {
         this.supervisors = supervisors;
         this.context = context;
         this.state = state;
+        this.stoppedArchives = new StoppedArchives(context);
         if (stored.clusterId() == state.getClusterId()) {
             lastPointNumber = storedPointNumber;
             applySettings(stored);
         } else if (stored.version() > 0) {
-            settings = stored.createStopped(state.getClusterId(), 0);
+            settings = stored.createStopped(state.getClusterId(), 0, List.of());
             originalUrl = stored.url();
         }
     }
@@ -110,13 +114,14 @@ public final class BackupManager {
                 }
             }
             case UploadReply reply when activity != null -> activity.context.handleReply(reply.uploadId(), reply);
-            case BackupReport(BackupSettings reported)
+            case BackupReport(BackupSettings reported, List<StoreDifference> differences)
             when reported.clusterId() == state.getClusterId() -> {
                 if (reported.version() > settings.version() && context.writer.getFormatLevel() >= FormatLevels.BACKUP) {
                     saveSettings(reported);
                 } else if (!settings.isRunning()) {
                     sender.sendMessage(new BackupNotice(settings, 0));
                 }
+                stoppedArchives.addDifferences(differences);
             }
             default -> {}
         }
@@ -176,18 +181,33 @@ public final class BackupManager {
                 command.intervalMillis() == 0 ? defaultIntervalMillis : command.intervalMillis(),
                 command.retentionMillis(),
                 command.checkpointBytesPerSecond(),
-                settings.isRunning() ? settings.getStartVersion() : version));
+                settings.isRunning() ? settings.getStartVersion() : version,
+                settings.stoppedUrls().stream()
+                        .filter(stoppedUrl -> !stoppedUrl.equals(url))
+                        .toList()));
         return new AdminResult.Done("The backup to " + url + " has started");
     }
 
     public AdminResult stopBackup() throws AdminCommandException {
+        List<String> failingUrls = stoppedArchives.listFailingUrls();
         if (!state.isInitialized()) {
             throw new AdminCommandException("the cluster is not initialized");
-        } else if (!settings.isRunning() && originalUrl.isEmpty()) {
+        } else if (!settings.isRunning() && originalUrl.isEmpty() && failingUrls.isEmpty()) {
             return awaitSettings().orElse(new AdminResult.Done("No backup is running"));
         }
-        saveSettings(settings.createStopped(state.getClusterId(), computeNextVersion()));
-        return new AdminResult.Done("The backup has stopped; its archive stays as it is");
+        List<String> stoppedUrls = Stream.concat(settings.stoppedUrls().stream(), Stream.of(settings.url()))
+                .filter(url -> !url.isEmpty() && !failingUrls.contains(url))
+                .toList();
+        saveSettings(settings.createStopped(state.getClusterId(), computeNextVersion(), stoppedUrls));
+        return new AdminResult.Done("The backup has stopped; its archive stays"
+                + (failingUrls.isEmpty()
+                        ? ""
+                        : ". The points at urls=" + failingUrls
+                                + " may have wrong rows, and will not be marked as suspect"));
+    }
+
+    public List<String> listStoppedArchiveProblems() {
+        return stoppedArchives.listProblems();
     }
 
     /** Returns why a drained group cannot be removed yet: the log of a move's target lacks the writes from before its copy. */
@@ -322,6 +342,7 @@ public final class BackupManager {
         if (activity != null) {
             activity.context.stopTasks();
         }
+        stoppedArchives.applySettings(newSettings);
         settings = newSettings;
         originalUrl = "";
         activity = settings.isRunning() ? createActivity(ageMillis) : null;

@@ -14,9 +14,14 @@ public sealed interface BackupMessage extends Message {
     record BackupNotice(
             @Tag(1) BackupSettings settings, @Tag(2) long archivedIndex) implements BackupMessage {}
 
-    /** From a member whose notices have ceased, and before each {@link CutReply}, so that no round runs under outdated settings. */
+    /**
+     * From a member whose notices have ceased, and before each {@link CutReply}, so that no round runs under outdated settings.
+     *
+     * @param differences on a serving primary, those of its {@link GroupCut}. No cut is taken while the backup is stopped
+     */
     @Tag(value = 481, level = 4)
-    record BackupReport(@Tag(1) BackupSettings settings) implements BackupMessage {}
+    record BackupReport(
+            @Tag(1) BackupSettings settings, @Tag(1020) List<StoreDifference> differences) implements BackupMessage {}
 
     /** Asks a member for a {@link CutReply}. A primary then commits nothing for {@code maxHoldNanos}, or until the next request. */
     @Tag(value = 482, level = 4)

@@ -11,14 +11,17 @@ import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.ShardAccess;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,8 +105,13 @@ public final class BackupService {
 
     /** Includes a stop, which old metadata would undo. */
     private void reportSettings(Consumer<Message> receiver) {
+        List<StoreDifference> differences = cuts.listDifferencesIfPrimary();
         if (saved.getSettings().version() > 0) {
-            receiver.accept(new BackupReport(saved.getSettings()));
+            receiver.accept(new BackupReport(saved.getSettings(), differences));
+        } else if (!differences.isEmpty()) {
+            // A member that has joined after a stop has no settings.
+            long clusterId = context.data().member().getClusterId();
+            receiver.accept(new BackupReport(BackupSettings.NONE.createStopped(clusterId, 0, List.of()), differences));
         }
     }
 

@@ -130,14 +130,21 @@ final class CutResponder {
                         shard.getScrubResult().lastDifferenceIndex()));
             }
         }
-        List<StoreDifference> differences = Stream.concat(
-                        data.state().listShards().stream(), data.state().listDifferingFormerShards().stream())
+        return new GroupCut(data.member().getTerm(), data.state().getCommitIndex(), shards, listDifferences());
+    }
+
+    /** Returns none on a follower, whose outdated difference the newer points no longer list. */
+    List<StoreDifference> listDifferencesIfPrimary() {
+        return roles.findServingPrimary() == null ? List.of() : listDifferences();
+    }
+
+    private List<StoreDifference> listDifferences() {
+        return Stream.concat(data.state().listShards().stream(), data.state().listDifferingFormerShards().stream())
                 .filter(shard -> shard.getScrubResult().lastDifferenceIndex() != 0)
                 .map(shard -> new StoreDifference(
                         shard.getShardId(),
                         data.member().getGroupId(),
                         shard.getScrubResult().lastDifferenceIndex()))
                 .toList();
-        return new GroupCut(data.member().getTerm(), data.state().getCommitIndex(), shards, differences);
     }
 }

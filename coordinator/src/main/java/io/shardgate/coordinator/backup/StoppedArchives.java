@@ -1,0 +1,122 @@
+package io.shardgate.coordinator.backup;
+
+import io.shardgate.backup.SuspectPoints;
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.core.message.BackupMessage.StoreDifference;
+import io.shardgate.core.topology.BackupSettings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Records each scrub's difference in the archives of the stopped backups, which get no further point that would list it. */
+final class StoppedArchives {
+    private static final long RETRY_DELAY_MILLIS = 5_000;
+
+    /** It exceeds the timeout of an S3 call, so the stopped backup's last write has ended by then. */
+    private static final long REPETITION_DELAY_MILLIS = 120_000;
+
+    private static final class StoppedArchive {
+        List<StoreDifference> recordedDifferences = List.of();
+        boolean isCallRunning;
+
+        @Nullable
+        String failure;
+    }
+
+    private final CoordinatorContext context;
+    private final Map<String, StoppedArchive> archivesByUrl = new TreeMap<>();
+
+    /** The last reported one of each shard and group. A point lists no earlier one, which would make it suspect. */
+    private final Map<List<Integer>, StoreDifference> differences = new LinkedHashMap<>();
+
+    private long clusterId;
+
+    StoppedArchives(CoordinatorContext context) {
+        this.context = context;
+    }
+
+    void applySettings(BackupSettings settings) {
+        clusterId = settings.clusterId();
+        archivesByUrl.keySet().retainAll(settings.stoppedUrls());
+        settings.stoppedUrls().forEach(url -> archivesByUrl.computeIfAbsent(url, _ -> new StoppedArchive()));
+        archivesByUrl.forEach(this::updateArchive);
+    }
+
+    void addDifferences(List<StoreDifference> reportedDifferences) {
+        boolean hasChanged = false;
+        for (StoreDifference difference : reportedDifferences) {
+            hasChanged |= !difference.equals(
+                    differences.put(List.of(difference.shardId(), difference.groupId()), difference));
+        }
+        if (hasChanged) {
+            archivesByUrl.forEach(this::updateArchive);
+        }
+    }
+
+    /** Returns the URLs of the archives that lack a difference after a failed call. */
+    List<String> listFailingUrls() {
+        return archivesByUrl.entrySet().stream()
+                .filter(entry -> entry.getValue().failure != null)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    List<String> listProblems() {
+        return archivesByUrl.entrySet().stream()
+                .filter(entry -> lacksDifference(entry.getValue()))
+                .map(entry -> describeProblem(entry.getKey(), entry.getValue().failure))
+                .toList();
+    }
+
+    private static String describeProblem(String url, @Nullable String failure) {
+        return "a scrub has found differing stores, and the points of the stopped backup to url=" + url
+                + " may not be marked as suspect"
+                + (failure == null
+                        ? " yet"
+                        : ": " + failure + ". Repair that archive. If it is no longer needed, run 'backup stop'");
+    }
+
+    private boolean lacksDifference(StoppedArchive archive) {
+        return !archive.recordedDifferences.containsAll(differences.values());
+    }
+
+    private void updateArchive(String url, StoppedArchive archive) {
+        if (lacksDifference(archive)) {
+            writeDifferences(url, archive);
+        }
+    }
+
+    private void writeDifferences(String url, StoppedArchive archive) {
+        if (archive.isCallRunning || !archive.equals(archivesByUrl.get(url))) {
+            return;
+        }
+        List<StoreDifference> writtenDifferences = List.copyOf(differences.values());
+        long archiveClusterId = clusterId;
+        archive.isCallRunning = true;
+        context.callArchive(
+                () -> {
+                    SuspectPoints.recordDifferences(
+                            ClusterArchive.openArchive(context.objectStores, url, archiveClusterId),
+                            writtenDifferences);
+                    return true;
+                },
+                _ -> {
+                    if (!archive.recordedDifferences.equals(writtenDifferences)) {
+                        context.scheduleTask(REPETITION_DELAY_MILLIS, () -> writeDifferences(url, archive));
+                    }
+                    archive.isCallRunning = false;
+                    archive.failure = null;
+                    archive.recordedDifferences = writtenDifferences;
+                    updateArchive(url, archive);
+                },
+                reason -> {
+                    archive.isCallRunning = false;
+                    archive.failure = reason;
+                    archive.recordedDifferences = List.of();
+                    context.scheduleTask(RETRY_DELAY_MILLIS, () -> updateArchive(url, archive));
+                });
+    }
+}
