@@ -14,7 +14,7 @@ from .content import (
     compute_digest,
     format_key,
 )
-from .entries import NO_SEQUENCE, SessionEntries, get_sequence, is_open_ended
+from .entries import NO_SEQUENCE, NO_SHARD, SessionEntries, get_sequence, is_open_ended
 from .history import Attempt, Kind, RunSettings, list_path
 from .resp import Call, Command, ErrorReply, Router
 
@@ -240,10 +240,11 @@ class RecordingClient:
             entries.fold_entry(path)
         if may_show_transaction:
             for shard_id, sequence in call.participants:
-                entries.add_participant(
-                    list_path(shard_id), get_sequence(sequence), call.participant_entries.get(shard_id)
-                )
-            entries.fold_other_entries(path)
+                if shard_id != NO_SHARD:
+                    entries.add_participant(
+                        list_path(shard_id), get_sequence(sequence), call.participant_entries.get(shard_id)
+                    )
+            entries.fold_other_entries(path, is_fold_exact=NO_SHARD in dict(call.participants))
         return reply
 
     async def execute_request(

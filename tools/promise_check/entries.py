@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field, replace
 
 NO_SEQUENCE = -1
+# As a participant, it says that the reply shows no transaction.
+NO_SHARD = -1
 FOLD_SHIFT = 56
 # A router returns such an entry, whose value is a time, only to a session without SPLITS.
 TIME_PREFIX = 0x50 << FOLD_SHIFT
@@ -80,6 +82,8 @@ class SessionEntries:
         for other_path in [*(other for other in self.entries if other[: len(path)] == path), path]:
             self.fold_entry(other_path, sequence)
 
-    def fold_other_entries(self, path: tuple[int, ...]) -> None:
-        self.entries = {other: entry if other == path else fold_exactly(entry) for other, entry in self.entries.items()}
+    def fold_other_entries(self, path: tuple[int, ...], is_fold_exact: bool) -> None:
+        for other_path, entry in self.entries.items():
+            if other_path != path:
+                self.entries[other_path] = fold_exactly(entry) if is_fold_exact else widen_entry(fold_exactly(entry))
         self.fold_count += 1

@@ -22,12 +22,17 @@ class SessionEntriesTest(unittest.TestCase):
 
     def test_only_a_later_call_unfolds_an_entry(self) -> None:
         session = SessionEntries({ROOT: 7, OTHER_ROOT: 9})
-        session.fold_other_entries(ROOT)
+        session.fold_other_entries(ROOT, is_fold_exact=True)
         session.raise_entry(OTHER_ROOT, 10, 9, fold_count_at_start=0)
         self.assertEqual({ROOT: 7, OTHER_ROOT: EXACT_PREFIX + 10}, session.entries)
         self.assertEqual(OPEN_ENDED_PREFIX + 10, widen_entry(session.get_entry(OTHER_ROOT)))
         session.raise_entry(OTHER_ROOT, 11, EXACT_PREFIX + 10, session.fold_count)
         self.assertEqual(11, session.get_entry(OTHER_ROOT))
+
+    def test_transaction_makes_the_other_entries_open_ended(self) -> None:
+        session = SessionEntries({ROOT: 7, OTHER_ROOT: 9, CHILD: EXACT_PREFIX + 8})
+        session.fold_other_entries(ROOT, is_fold_exact=False)
+        self.assertEqual({ROOT: 7, OTHER_ROOT: OPEN_ENDED_PREFIX + 9, CHILD: OPEN_ENDED_PREFIX + 8}, session.entries)
 
     def test_sequences_from_both_sides_of_a_gap_keep_the_lower_one(self) -> None:
         session = SessionEntries({ROOT: 8})
