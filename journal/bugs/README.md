@@ -494,6 +494,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [After one slow `HRANDFIELD`, equal commands got the same sample](random-sample-repeated.md)
 - [Twelve large draws of `HRANDFIELD` took over two minutes](concurrent-draws-took-minutes.md)
 - [The manual misdated a participant's line in the feed](participant-line-time.md)
+- [A player's restore confused two points of one number](player-restore-with-repeated-point-number.md)
 - [`--tag` selected another player under an uninstalled locale](tag-under-missing-locale.md)
 - [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)
 - [One host's scrapes delayed `/ready`](shared-scrapes.md)

@@ -31,4 +31,9 @@ public record FeedPosition(long pointNumber, long pointMillis, int shardId, long
     boolean isInPoint(PointName name) {
         return name.number() == pointNumber && name.timeMillis() == pointMillis;
     }
+
+    /** Returns whether {@code name} is this write's point or a later one. Another point with the same number may precede the write. */
+    boolean isCoveredBy(PointName name) {
+        return isInPoint(name) || name.number() > pointNumber;
+    }
 }

@@ -71,8 +71,8 @@ public final class HistoryReader {
     /** The time of the last consistent point that was read, or 0. Any other kind of point may lag behind its time in a shard. */
     private long consistentMillis;
 
-    /** The number of the last consistent point that this reader has read itself, or 0. */
-    private long consistentNumber;
+    /** The last consistent point that this reader has read itself. */
+    private @Nullable PointName consistentName;
 
     /** The latest end of any cut so far, which differs from that of the last one if a coordinator's clock was wrong. */
     private long latestMillis;
@@ -248,8 +248,9 @@ public final class HistoryReader {
         return consistentMillis;
     }
 
-    long getConsistentNumber() {
-        return consistentNumber;
+    /** Returns whether a consistent point that this reader has read has the write at {@code position}. */
+    boolean hasConsistentPoint(FeedPosition position) {
+        return consistentName != null && position.isCoveredBy(consistentName);
     }
 
     RestorePoint getLastPoint() {
@@ -317,7 +318,7 @@ public final class HistoryReader {
         lastName = name;
         if (name.isConsistent()) {
             consistentMillis = name.timeMillis();
-            consistentNumber = name.number();
+            consistentName = name;
             deliveredHomes = new DeliveredHomes();
         }
     }

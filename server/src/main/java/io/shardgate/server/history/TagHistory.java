@@ -47,7 +47,7 @@ public final class TagHistory implements HistoryReader.Listener {
     private final List<SequenceRange> lostRanges = new ArrayList<>();
     private boolean hasLaterWrite;
     private long lastLaterSequence;
-    private long lastLaterPointNumber;
+    private @Nullable FeedPosition lastLaterPosition;
     private @Nullable String laterGap;
     private List<String> laterConflicts = List.of();
 
@@ -95,7 +95,7 @@ public final class TagHistory implements HistoryReader.Listener {
 
     /** Returns whether a consistent point has the tag's later writes. Any other point may lack another shard's forced recovery before them. */
     public boolean hasConsistentEnd() {
-        return reader.getConsistentNumber() >= lastLaterPointNumber;
+        return lastLaterPosition == null || reader.hasConsistentPoint(lastLaterPosition);
     }
 
     /** Returns each reason for which the later writes may not name every trade whose sides a restore separates. */
@@ -213,7 +213,7 @@ public final class TagHistory implements HistoryReader.Listener {
                 clockCheck.checkLaterWrite(entry);
             }
             lastLaterSequence = entry.sequence();
-            lastLaterPointNumber = position.pointNumber();
+            lastLaterPosition = position;
             laterWriteListener.accept(sides.addSharingTags(position, write));
         }
     }

@@ -118,12 +118,12 @@ final class TradeSides {
     }
 
     private int findConsistentIndex(FeedPosition position) throws IOException {
-        if (names.isEmpty() || names.getLast().number() < position.pointNumber()) {
+        if (names.stream().noneMatch(position::isInPoint)) {
             names = archive.listPoints(baseNumber - 1);
         }
         int index = 0;
         while (index < names.size() - 1
-                && !(names.get(index).isConsistent() && names.get(index).number() >= position.pointNumber())) {
+                && !(names.get(index).isConsistent() && position.isCoveredBy(names.get(index)))) {
             index++;
         }
         return index;

@@ -135,7 +135,7 @@ final class ArchivedShard implements RecordReader {
                 new RestorePoint(backupId, FormatLevels.MAX_SUPPORTED, List.of(), List.of(chains), List.of(), 0));
     }
 
-    private PointName writePoint(long number, long timeMillis, PointName.Kind kind) throws IOException {
+    PointName writePoint(long number, long timeMillis, PointName.Kind kind) throws IOException {
         pointNumber = number;
         PointName name = new PointName(number, timeMillis, kind);
         ShardChain chain =

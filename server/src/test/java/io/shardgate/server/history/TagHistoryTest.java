@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.shardgate.backup.format.ConflictName;
+import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.commands.keyspace.KeyChange;
 import io.shardgate.commands.keyspace.RowKeys;
@@ -289,6 +290,33 @@ class TagHistoryTest {
                 .singleElement()
                 .asString()
                 .contains("{bob}");
+    }
+
+    @Test
+    void tradeInTheSecondPointOfANumberHasItsOtherSide() throws IOException {
+        shard.writePoint(2, 20_000);
+        byte[] sideKey = TransactionRows.createIntentKey(Slots.computeSlot("bob".getBytes(UTF_8)), new byte[1]);
+        byte[] intentKey = TransactionRows.createIntentKey(Slots.computeSlot("ann".getBytes(UTF_8)), new byte[1]);
+        shard.logChanges(21_000, List.of(new RowChange(RowChange.Kind.PUT, sideKey, new byte[1])));
+        shard.logChanges(
+                22_000,
+                List.of(
+                        new RowChange(RowChange.Kind.DELETE, intentKey, "{bob}".getBytes(UTF_8)),
+                        new RowChange(
+                                RowChange.Kind.DELETE, RowKeys.createHeadKey("{ann}".getBytes(UTF_8)), new byte[0])));
+        shard.writePoint(2, 30_000);
+
+        assertThat(readHistory(11_000).listMissingHistory()).isEmpty();
+        assertThat(laterWrites).extracting(DecodedWrite::isTrade).containsExactly(true);
+    }
+
+    @Test
+    void earlierConsistentPointOfTheSameNumberDoesNotHaveALaterWrite() throws IOException {
+        shard.writePoint(2, 20_000);
+        shard.runWrite(21_000, "DEL {ann}");
+        shard.writePoint(2, 30_000, PointName.Kind.INCONSISTENT);
+
+        assertThat(readHistory(15_000).hasConsistentEnd()).isFalse();
     }
 
     @Test
