@@ -16,8 +16,12 @@ gives the same sample as before. The hash by which a node finds the original of 
 
 | Twelve draws of 900,000 fields | Last reply | CPU time of all processes |
 |---|---|---|
-| Before, one run | 71 s | 218 s |
-| With the first two fixes, two runs | 37 and 40 s | 59 and 68 s |
+| Six shared cores, before | 71 s | 218 s |
+| Six shared cores, with the first two fixes, two runs | 37 and 40 s | 59 and 68 s |
+| Two shared cores, before | 119 s | 220 s |
+| Two shared cores, with all fixes | 34 s | 53 s |
+
+The host's other load varied between these runs.
 
 **Cost.** If one member answers probes but reads slowly, a large read reaches the next after 4.8 s instead of 0.6 s. The draws still run one after another, and most of their
 remaining time is the decoding of pages, as for any listing.
