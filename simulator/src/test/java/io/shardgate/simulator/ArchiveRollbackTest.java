@@ -11,6 +11,7 @@ import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadState;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.RestorePointChecker;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Host;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,10 +31,13 @@ class ArchiveRollbackTest {
     void checkpointThatLosesAPartDuringItsUploadIsRepeated() {
         scenario.submitDeposit();
         undoNextPut("-part-");
+        List<Envelope> failures = scenario.recordMessages(
+                envelope -> envelope.message() instanceof UploadReply reply && reply.state() == UploadState.FAILED);
 
         ArchiveFixture backup = new ArchiveFixture(scenario);
 
         assertThat(lostNames).hasSize(1);
+        assertThat(failures).isNotEmpty();
         backup.checker.checkRemainingPoints();
     }
 
