@@ -12,4 +12,7 @@ Charging those bytes with the command was rejected by reasoning: all requests th
 **A regression of the first fix.** That one reserved the credit before the reads. An independent model tester of the core showed that 300 transactions with one player in a paused group then held the pool, because this
 credit counts for no group: a read of 300 KB on a healthy group waited 7 to 11 s. A transaction now holds it only if it had to wait for it, or if the group stops between its two rounds.
 
+**The wait had no deadline.** A model's review found that the wait for this credit ignored `--ordered-timeout`, because only the dispatcher checked deadlines, and it has no request of a waiting transaction. The
+transaction now checks its deadline and its connection while it waits.
+
 **Test.** `ReadValidationCreditTest`.

@@ -139,6 +139,13 @@ final class Attempts {
         }
     }
 
+    /** Returns whether the deadline has passed, or the connection is abandoned. */
+    boolean isOverdue() {
+        RequestOrigin origin = request.origin();
+        return context.environment().getNanoTime() - request.deadlineNanos() >= 0
+                || (origin != null && origin.stallObserver().isAbandoned(startNanos));
+    }
+
     /** Charges the connection for the reply of a part until {@link #releaseResults}. A reply above the limit becomes an error. */
     CallResult retainResult(CallResult result) {
         int byteCount = result.reply().length;

@@ -2,7 +2,9 @@ package io.shardgate.router.transaction;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.DataCommand;
@@ -33,6 +35,9 @@ final class ReadTransaction {
     /** The objects and the encoding of the step that validates one key, without that key. */
     private static final int VALIDATION_STEP_BYTES = 320;
 
+    /** One timer for the deadline would keep the transaction reachable until then. */
+    private static final long DEADLINE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
     private static final CallResult NO_CREDIT = CallResult.createError(
             CallResult.Status.TRYAGAIN, "the router has no free memory to validate the keys of the transaction");
 
@@ -42,6 +47,8 @@ final class ReadTransaction {
 
     /** The credit for the validation commands of the present attempt. */
     private long reservedBytes;
+
+    private boolean isAwaitingCredit;
 
     /** Rises when a group refuses the locks, for its space or its format level. */
     private int firstLockingRetry = OPTIMISTIC_ATTEMPT_COUNT;
@@ -95,18 +102,38 @@ final class ReadTransaction {
             return;
         }
         if (attempts.request.isOrdered()) {
+            isAwaitingCredit = true;
+            scheduleDeadlineCheck();
             origin.credit().awaitAdmission(() -> {
                 attempts.recordWait();
-                return startWithCredit(origin.credit(), validationBytes);
+                return !isAwaitingCredit || startWithCredit(origin.credit(), validationBytes);
             });
         } else {
             callback.accept(NO_CREDIT);
         }
     }
 
+    /** Ends the wait for credit once the transaction is overdue, with an attempt whose parts the dispatcher answers with the error. */
+    private void scheduleDeadlineCheck() {
+        Environment environment = attempts.context.environment();
+        long remainingNanos = attempts.request.deadlineNanos() - environment.getNanoTime();
+        environment.scheduleTask(Math.clamp(remainingNanos, 0, DEADLINE_CHECK_INTERVAL_NANOS), () -> {
+            if (!isAwaitingCredit) {
+                return;
+            }
+            if (attempts.isOverdue()) {
+                isAwaitingCredit = false;
+                startAttempt();
+            } else {
+                scheduleDeadlineCheck();
+            }
+        });
+    }
+
     private boolean startWithCredit(RequestCredit credit, long validationBytes) {
         boolean isReserved = reserveCredit(credit, validationBytes);
         if (isReserved) {
+            isAwaitingCredit = false;
             startAttempt();
         }
         return isReserved;

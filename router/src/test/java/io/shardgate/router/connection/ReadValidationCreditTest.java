@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
 import io.shardgate.router.memory.ManualOwner;
@@ -55,6 +56,30 @@ class ReadValidationCreditTest {
         validations.forEach(request -> fixture.sendReply(request, "*0\r\n", 5));
         client.serviceConnection();
         assertThat(client.takeOutput()).isEqualTo("*2\r\n:1\r\n*2\r\n:7\r\n:7\r\n");
+        assertThat(pool.getGrantedBytes()).isZero();
+    }
+
+    @Test
+    void orderedTimeoutEndsTheWaitForValidationCredit() {
+        RouterFixture timed = new RouterFixture(
+                RouterSettings.createDefault(RouterFixture.COORDINATORS).withOrderedTimeout(1_000));
+        RecordingClient reader = new RecordingClient(timed.router, pool);
+        reader.sendCommands(MANY_KEYS_READ);
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        timed.environment.advanceMillis(10);
+        timed.takeRequests().forEach(request -> timed.sendReply(request, PART_REPLY, 5));
+
+        timed.environment.advanceMillis(900);
+        reader.serviceConnection();
+        assertThat(reader.takeOutput()).isEmpty();
+        timed.environment.advanceMillis(100);
+        assertThat(reader.takeOutput()).startsWith("-TIMEOUT");
+
+        holder.closeAccount();
+        reader.serviceConnection();
+        timed.environment.advanceMillis(100);
+        assertThat(timed.takeRequests()).isEmpty();
+        assertThat(reader.takeOutput()).isEmpty();
         assertThat(pool.getGrantedBytes()).isZero();
     }
 
