@@ -283,6 +283,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A delayed proposal replaced an accepted pool](delayed-pool-proposal.md)
 - [Each pipelined command waited for its own refresh of the pools](repeated-pool-refresh.md)
 - [A cut-off router never answered a command for an unknown pool](unknown-pool-on-a-cut-off-router.md)
+- [`DBSIZE` omitted a pool that its router had not learned](dbsize-omitted-unknown-pool.md)
 - [A router without coordinators lost a shard of a removed group](shard-of-a-removed-group.md)
 - [A split used the margin of free space, and ignored a pin](split-admission.md)
 - [A pin did not stop a split whose switch a former coordinator had requested](pin-missed-a-former-switch.md)

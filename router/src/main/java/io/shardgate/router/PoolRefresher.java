@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms that the router knows every pool that has keys, before it refuses a pool's name or ends a scan. A fresh read of any
+ * Confirms that the router knows every pool that has keys, before it refuses a pool's name, ends a scan or reports a key count. A fresh read of any
  * one group shows that, because every group stores a pool's proposal before its shards exist. No coordinator is needed.
  */
 public final class PoolRefresher {
@@ -95,9 +95,7 @@ public final class PoolRefresher {
                     0, new RespWriter().writeBulkString(Long.toString(cursor)).toByteArray());
             callback.accept(
                     isLastPage && outcome != Outcome.CONFIRMED
-                            ? CallResult.createError(
-                                    scan.isOrdered() ? CallResult.Status.TIMEOUT : CallResult.Status.TRYAGAIN,
-                                    UNCONFIRMED_REASON)
+                            ? createUnconfirmedError(scan.isOrdered())
                             : page.withReply(RespValues.joinArray(elements)));
         };
         if (nextPoolIndex < routes.getPools().getPoolCount()) {
@@ -105,6 +103,35 @@ public final class PoolRefresher {
         } else {
             refreshPools(scan.deadlineNanos(), completion);
         }
+    }
+
+    /**
+     * Checks that a {@code DBSIZE} that has counted {@code poolCount} pools has omitted none. {@code callback} gets null if so,
+     * {@link CallResult#SPLIT} if the command must be planned again, or else its error.
+     */
+    public void checkPoolCount(
+            int poolCount, long deadlineNanos, boolean isOrdered, Consumer<@Nullable CallResult> callback) {
+        refreshPools(deadlineNanos, outcome -> {
+            if (outcome == Outcome.CONFIRMED) {
+                callback.accept(routes.getPools().getPoolCount() == poolCount ? null : CallResult.SPLIT);
+            } else {
+                callback.accept(createUnconfirmedError(isOrdered));
+            }
+        });
+    }
+
+    /** Passes on the {@code result} of a {@code DBSIZE} in a {@code CALL}, which has one shard and so one pool. */
+    void completeCountCall(ShardRequest count, CallResult result, Consumer<CallResult> callback) {
+        if (result.isError()) {
+            callback.accept(result);
+        } else {
+            checkPoolCount(1, count.deadlineNanos(), false, error -> callback.accept(error == null ? result : error));
+        }
+    }
+
+    private static CallResult createUnconfirmedError(boolean isOrdered) {
+        return CallResult.createError(
+                isOrdered ? CallResult.Status.TIMEOUT : CallResult.Status.TRYAGAIN, UNCONFIRMED_REASON);
     }
 
     private void scheduleRead(long delayNanos) {

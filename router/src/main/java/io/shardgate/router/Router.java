@@ -228,6 +228,11 @@ public final class Router implements StateMachine {
         routes.getShard(request.shardId()).countRequest();
         if (request.command().type() == CommandType.SHARDSCAN && getPools().hasPools()) {
             dispatcher.submitRequest(request, page -> poolRefresher.completeScanPage(request, page, callback));
+        } else if (request.command().type() == CommandType.SHARDCOUNT
+                && getPools().hasPools()
+                && !request.isOrdered()) {
+            // DataCommands confirms the pools once for all parts of an ordered DBSIZE.
+            dispatcher.submitRequest(request, result -> poolRefresher.completeCountCall(request, result, callback));
         } else if (request.command().type() == CommandType.GETREPLY
                 || request.command().type() == CommandType.CANCELREQUEST) {
             dispatcher.submitRequest(request, result -> transactions.completeLookup(request, result, callback));

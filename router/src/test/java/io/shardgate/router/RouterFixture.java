@@ -81,13 +81,17 @@ public final class RouterFixture {
 
     /** Returns a fixture whose shards are all on group 0. */
     public static RouterFixture createWithShardCount(int shardCount) {
+        return createWithShardCount(shardCount, CLUSTER_ID, RouterSettings.createDefault(COORDINATORS));
+    }
+
+    public static RouterFixture createWithShardCount(int shardCount, long clusterId, RouterSettings settings) {
         List<ShardRoute> shards = IntStream.range(0, shardCount)
                 .mapToObj(shardId -> new ShardRoute(shardId, 1, 0))
                 .toList();
         return new RouterFixture(
-                RouterSettings.createDefault(COORDINATORS),
+                settings,
                 new MapUpdate(
-                        CLUSTER_ID, shardCount, 5, 0, 10, shards, INITIAL_MAP.groups(), List.of(), PoolCatalog.EMPTY),
+                        clusterId, shardCount, 5, 0, 10, shards, INITIAL_MAP.groups(), List.of(), PoolCatalog.EMPTY),
                 new SequenceFloors());
     }
 

@@ -155,6 +155,23 @@ class PoolRoutingTest extends PoolScenario {
     }
 
     @Test
+    void staleRouterCountsAPoolThatItDidNotKnowInPipelineOrder() {
+        addPoolUnknownToFirstRouter();
+
+        assertThat(runPipeline("SET a 1", "DBSIZE", "SET b 1", "DBSIZE"))
+                .extracting(Reply::getText)
+                .containsExactly("OK", "2", "OK", "3");
+    }
+
+    @Test
+    void staleRouterCountsAPoolThatItDidNotKnowInASession() {
+        addPoolUnknownToFirstRouter();
+
+        assertThat(scenario.runCommand("SESSION", "NEW", "DBSIZE").getElement(1).getText())
+                .isEqualTo("1");
+    }
+
+    @Test
     void groupWithOnlyTheProposalConfirmsNothing() {
         scenario.router.getRouter().setIgnoringMapUpdates(true);
         scenario.network.dropMessages(Scenario.hasReceiver(scenario.getPrimary(0))

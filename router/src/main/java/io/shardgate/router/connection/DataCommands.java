@@ -216,17 +216,40 @@ final class DataCommands {
     /** {@code parts} are those of {@code command} in {@code pools}. */
     private void sendCommand(PendingCommand pending, DataCommand command, PoolTable pools, List<ShardCommand> parts) {
         SessionOptions session = pending.session;
-        ResultCollector collector = new ResultCollector(pending, parts, results -> {
+        Consumer<CallResult[]> completion = results -> {
             byte[] prefix = session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), results);
             byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, pools, parts, results);
             // The parts must be unreachable before a conversion to RESP2 copies the reply again.
             Arrays.fill(results, null);
             pipeline.completeCommand(
                     pending, prefix, pending.isResp3 ? reply : RandomFieldOptions.flattenPairs(command, reply));
-        });
-        collector.replanner = () ->
-                sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
+        };
+        ResultCollector collector = new ResultCollector(
+                pending,
+                parts,
+                command.type() == CommandType.DBSIZE && pools.hasPools()
+                        ? results -> confirmPools(pending, command, pools, () -> completion.accept(results))
+                        : completion);
+        collector.replanner = () -> replanCommand(pending, command);
         collector.sendNextParts();
+    }
+
+    private void replanCommand(PendingCommand pending, DataCommand command) {
+        sendCommand(pending, command, router.getPools(), ShardCommand.splitCommand(command, router.getPools()));
+    }
+
+    /** Runs {@code completion} only if the cluster has no pool beyond {@code countedPools}. */
+    private void confirmPools(
+            PendingCommand pending, DataCommand command, PoolTable countedPools, Runnable completion) {
+        router.getPoolRefresher().checkPoolCount(countedPools.getPoolCount(), pending.deadlineNanos, true, error -> {
+            if (error == null) {
+                completion.run();
+            } else if (error.status() == CallResult.Status.SPLIT) {
+                replanCommand(pending, command);
+            } else {
+                pipeline.failCommand(pending, error, error.reply());
+            }
+        });
     }
 
     /** Combines the replies of a {@code DBSIZE}, {@code EXISTS} or {@code MGET} that spans shards. */

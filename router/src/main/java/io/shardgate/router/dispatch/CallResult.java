@@ -58,7 +58,7 @@ public record CallResult(
         /** The write may have been applied, or may be applied later. */
         TIMEOUT,
         BADTOKEN,
-        /** A read of several slots was not executed, because its shard was split. Its command must be planned again. */
+        /** A read of several slots was not executed, because its shard was split, or {@code DBSIZE} has omitted a pool. Its command must be planned again. */
         SPLIT,
         /** Not applied, now or later. A retry helps only after space was freed. */
         NOSPACE,
