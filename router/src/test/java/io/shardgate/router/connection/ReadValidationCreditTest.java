@@ -42,6 +42,17 @@ class ReadValidationCreditTest {
     }
 
     @Test
+    void conflictReleasesTheCreditBeforeTheNextAttempt() {
+        client.sendCommands(MANY_KEYS_READ);
+        answerReads().forEach(validation -> fixture.sendReply(validation, "_\r\n", 6));
+        fixture.environment.advanceMillis(10);
+        client.serviceConnection();
+
+        assertThat(fixture.takeRequests()).hasSize(2);
+        assertThat(pool.getGrantedBytes()).isLessThan(100L * KEY_COUNT);
+    }
+
+    @Test
     void orderedReadWaitsForTheCreditOfItsValidation() {
         client.sendCommands(MANY_KEYS_READ);
         CreditAccount holder = ManualOwner.exhaustPool(pool);
