@@ -25,7 +25,7 @@ class SessionEntriesTest {
     }
 
     @Test
-    void sightOfATransactionInvalidatesOtherEntriesAndLateReplies() {
+    void exactFoldCoversOtherEntriesAndLateReplies() {
         completeCall(1, 10);
         completeCall(2, 10);
         int earlierCall = entries.beginCall();

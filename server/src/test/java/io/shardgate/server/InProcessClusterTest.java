@@ -68,6 +68,9 @@ class InProcessClusterTest {
     private CoordinatorProcess coordinator;
     private RouterProcess router;
 
+    /** Until it has executed an admin command. It announces its ensemble before its election. */
+    private volatile boolean isCoordinatorStarting;
+
     @TempDir
     Path directory;
 
@@ -318,6 +321,7 @@ class InProcessClusterTest {
     }
 
     private void startCoordinator() {
+        isCoordinatorStarting = true;
         coordinator = CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
                 createSettings("coordinator"), directory.resolve("coordinator"), null, PlacementSettings.DEFAULT));
     }
@@ -360,13 +364,15 @@ class InProcessClusterTest {
                 .pollDelay(Duration.ZERO)
                 // A starting coordinator closes its accepted connections in NettyEnvironment.announceCoordinators.
                 // As the CLI does, this resends the request with its ID after any failure but a refused handshake.
-                .ignoreExceptionsMatching(
-                        exception -> exception instanceof IOException && !(exception instanceof HandshakeException))
+                .ignoreExceptionsMatching(exception -> isCoordinatorStarting
+                        && exception instanceof IOException
+                        && !(exception instanceof HandshakeException))
                 .until(
                         () -> ((AdminReply) adminClient.sendRequest(
                                         getAddress("coordinator").toString(), request, TIMEOUT))
                                 .result(),
                         reply -> !(reply instanceof AdminResult.Pending || reply instanceof AdminResult.NotElected));
+        isCoordinatorStarting = false;
         assertThat(result).isNotInstanceOf(AdminResult.Failed.class);
         return result;
     }
