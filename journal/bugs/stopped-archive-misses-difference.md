@@ -16,7 +16,8 @@ A first version kept every reported difference. A point lists only the last one 
 **Cost.** Two optional fields with tag 1020. A stopped archive is no longer left unchanged, and a deleted one becomes a problem in `status` once any scrub has found a difference.
 A stopped copy of the cluster whose own scrub finds a difference marks the original's points, until the original writes its next one.
 
-**Limits.** A backup that release 0.3.0 has stopped is unknown, as is that of a cluster from before its restore. Only `last-point` has the mark, so if it is deleted, the mark returns with the next election.
+**Open.** A backup that release 0.3.0 has stopped is unknown, as is that of a cluster from before its restore. `differenceMakesThePointsSuspectWhoseBackupAnEarlierReleaseHasStopped` is expected to fail.
+Only `last-point` has the mark, so if it is deleted, the mark returns with the next election.
 
-**Tests.** `OutvotedPointRestoreTest.differenceAfterTheLastBackupHasStoppedMakesItsPointsSuspect` and the four tests after it, and on real processes
+**Tests.** `OutvotedPointRestoreTest.differenceAfterTheLastBackupHasStoppedMakesItsPointsSuspect` and the other tests of stopped backups there, and on real processes
 `ShardResolveTest.differenceMakesThePointsOfAStoppedBackupSuspectWhileAnotherRuns`.

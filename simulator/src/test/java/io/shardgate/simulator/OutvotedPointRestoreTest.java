@@ -7,18 +7,23 @@ import io.shardgate.backup.SuspectPoints;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.coordinator.metadata.BackupRecord;
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.LogContent;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
+import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +89,27 @@ class OutvotedPointRestoreTest {
 
         scenario.cluster.runCommand(START, AdminResult.Done.class);
         assertOnlyEarlierPointsAreSuspect();
+    }
+
+    /** The stored settings are those that release 0.3.0 leaves: they lack the archive's URL. */
+    @Test
+    @ExpectedFailure("the reasons to suspect the point of an unlisted archive")
+    void differenceMakesThePointsSuspectWhoseBackupAnEarlierReleaseHasStopped() throws IOException {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        Map<String, byte[]> contents =
+                new TreeMap<>(scenario.cluster.getMetadata().copyContents());
+        BackupSettings running = StoredMetadata.decodeEntries(contents).backup();
+        BackupRecord stopped =
+                new BackupRecord(running.createStopped(running.clusterId(), running.version() + 1, List.of()), 0);
+        contents.put(stopped.getKey(), StoredMetadata.encodeEntry(stopped, FormatLevels.MAX_SUPPORTED));
+        scenario.cluster.getMetadata().restoreContents(contents);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        waitForQuarantine();
+        scenario.runForMillis(15_000);
+
+        assertThat(listReasons(firstPoint))
+                .as("the reasons to suspect the point of an unlisted archive")
+                .isNotEmpty();
     }
 
     @Test
