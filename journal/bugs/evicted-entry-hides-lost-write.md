@@ -43,6 +43,6 @@ A model that had not written this argument tried to refute it, from the librarie
 | More shards than the token or the library holds | It holds. That includes a token that a later release has evicted from, because the library ignores the summary. |
 | A trade's participant in 0.2.0 | It holds. That library has no push for entries, so a reply changes only the home's. The router could only refuse all of its trades, which release 0.3.0 executes. |
 | The lookup of a trade from below level 5, without an entry | **Refuted** if a token holds all shards, and fixed: the router pushes each of them at sequence 0. In a larger cluster the first attempt above fails, and the next row applies. |
-| The lookup or the retry of such a trade, with an entry from after the recovery | **Refuted** by a later review, and partly open. The library keeps that entry, and the [stored state is the same](retried-trade-omits-participant.md) whether the part was lost or kept. But refusing the lookup in both runs is safe, and lasts only until the library is upgraded. A router that knows of a recovery now does so. A lost range from below level 5 looks like a restore, so that costs the lookup in restored clusters too. The retry stays open: `BADTOKEN` would tell the library that a committed trade was not applied, and a permanent `TIMEOUT` would leave it no way to learn the outcome of any such trade. So does a lookup through a router that has missed the recovery, or before the recovery in a cluster with more shards than a token holds. `TradeRetryBeforeUpgradeTest` has the refusal, and the expected failure of the retry. |
+| The lookup or the retry of such a trade, with an entry from after the recovery | **Refuted** by a later review, and open. The library keeps that entry, and the [stored state is the same](retried-trade-omits-participant.md) whether the part was lost or kept. But refusing the lookup in both runs is safe, and lasts only until the library is upgraded. That was built and undone. A router cannot tell such a trade from other writes while its nodes run 0.3.0, or before the shard's first trade at level 5, so an independent model tester found that a rolling upgrade of any cluster with a past recovery refused every `CANCELREQUEST` and `GETREPLY` of that library. The retry stayed open too. `TradeRetryBeforeUpgradeTest` has the expected failure. |
 
 The safe way is a current library, or `SESSION`. `EarlierClientTest.callWithoutAnEntryIsRefusedAfterALostWriteOnlyWithASummary`, `TradeRecoveryTest` and `TradeRetryBeforeUpgradeTest` test it.

@@ -41,10 +41,6 @@ final class StoredReplies {
             Status.BADTOKEN,
             "a forced recovery has lost a part of the stored transaction; upgrade the client library, or send MULTIPLEX ENTRIES");
 
-    private static final CallResult UNKNOWN_PARTS = CallResult.createError(
-            Status.BADTOKEN,
-            "a forced recovery or a restore may have lost a part of the stored transaction; upgrade the client library, or send MULTIPLEX ENTRIES");
-
     private static final CallResult UNCONFIRMED_PART = CallResult.createError(
             Status.TIMEOUT, "a participant of the stored transaction has not confirmed its part");
 
@@ -71,20 +67,16 @@ final class StoredReplies {
                 request.command().arguments()[2],
                 result,
                 callback,
-                current -> callback.accept(completeWithoutVotes(request, result, current)));
+                current -> callback.accept(completeWithoutVotes(result, current)));
     }
 
     /** Any shard may be a participant, unless the home shows that the record is of no transaction from before the stored votes. */
-    private CallResult completeWithoutVotes(ShardRequest request, CallResult result, CallResult votesRead) {
+    private CallResult completeWithoutVotes(CallResult result, CallResult votesRead) {
         if (Arrays.equals(votesRead.reply(), RespValues.NULL)) {
             return result;
         }
-        if (votesRead.isError() && !UpgradeErrors.isUpgradeError(votesRead.reply())) {
-            return votesRead;
-        }
-        // A client without ENTRIES keeps an entry from after the recovery instead of the pushed one.
-        return request.hasUnreportedEntries() && context.routes().hasHadRecovery()
-                ? UNKNOWN_PARTS
+        return votesRead.isError() && !UpgradeErrors.isUpgradeError(votesRead.reply())
+                ? votesRead
                 : addAllShards(result).withSummary(SessionSummaries.UNKNOWN_SHARDS);
     }
 
