@@ -5,6 +5,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 ## Sessions and request IDs
 
 - [A write beside a `BADTOKEN` left no entry](write-beside-badtoken-left-no-entry.md)
+- [A cancelled call consumed the only `BADTOKEN`](cancelled-call-consumed-badtoken.md)
 - [A lookup by a library of 0.3.0 hid a trade's lost part](earlier-library-lookup-hides-lost-part.md)
 - [`TOKENMERGE` dropped an entry for a library of 0.3.0](merge-drops-entry-of-earlier-library.md)
 - [A stored reply from a cut-off router hid a lost part](stale-router-hides-lost-part.md)

@@ -55,6 +55,6 @@ The router marks them with the participant -1. A library without that mark, as b
 
 To avoid these refusals, a shard would have to store the sequence of its last transaction, and a reply would have to tell a session's own resolution from another's, for each part of a `TXN`.
 
-**Open.** Without an entry for the shard of the lost half, neither release refuses the reader. Sending the summary after such a reply would, but only for a recovery after the session's start, and on every shard without an entry. That was not built.
+**Open.** Without an entry for the shard of the lost half, neither release refuses the reader, nor the merge of its token with one that has that entry. Sending the summary after such a reply would, but only for a recovery after the session's start, and on every shard without an entry. That was not built.
 
 **Test.** `TradeRecoveryTest`, which has the expected failure for a missing entry; `TokenEntriesTest`; `clients/testdata/call-scenarios.txt`.

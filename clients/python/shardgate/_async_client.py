@@ -1,4 +1,5 @@
 import asyncio
+from collections.abc import Callable
 from typing import Self, TypeVar
 
 from ._call import OutcomeHandler
@@ -28,7 +29,9 @@ class AsyncSession:
         if loop is not self._dispatcher.loop:
             raise RuntimeError("the client was connected in another event loop")
         future: asyncio.Future[T | ShardgateError] = loop.create_future()
-        self._submit_command(command, lambda outcome: None if future.cancelled() else future.set_result(outcome))
+        self._submit_command(
+            command, lambda outcome: None if future.cancelled() else future.set_result(outcome), future.cancelled
+        )
         if future.done():
             # A caller that repeats a refused call must not starve the event loop.
             await asyncio.sleep(0)
@@ -41,10 +44,12 @@ class AsyncSession:
         """Returns a token that covers every completed call."""
         return encode_token(self._dispatcher.topology.cluster_id, self._entries.export_sequences())
 
-    def _submit_command(self, command: Command[object], handle_outcome: OutcomeHandler) -> None:
+    def _submit_command(
+        self, command: Command[object], handle_outcome: OutcomeHandler, is_cancelled: Callable[[], bool] = lambda: False
+    ) -> None:
         if not isinstance(command, Command):
             raise TypeError("command must come from commands, create_command or Transaction.build_command")
-        self._dispatcher.submit_call(self._entries, command, handle_outcome)
+        self._dispatcher.submit_call(self._entries, command, handle_outcome, is_cancelled)
 
 
 class AsyncClient:

@@ -47,6 +47,7 @@ class Call:
         command: Command[object],
         deadline: float,
         handle_outcome: OutcomeHandler,
+        is_cancelled: Callable[[], bool],
     ) -> None:
         self.deadline = deadline
         self.retry_count = 0
@@ -59,6 +60,7 @@ class Call:
         self._entries = entries
         self._command = command
         self._handle_outcome = handle_outcome
+        self._is_cancelled = is_cancelled
         self._has_unknown_attempt = False
         self._replacement_count = 0
         self._participants: tuple[tuple[int, int], ...] = ()
@@ -118,9 +120,11 @@ class Call:
     def fail_call(self, error_text: str, encoded_sequence: int = NO_SEQUENCE) -> None:
         error_code = parse_error_code(error_text)
         is_command_error = error_code in COMMAND_ERROR_CODES
-        if error_code == "BADTOKEN":
+        # After a cancellation, the entries must stay, so that the application's next call gets the error.
+        is_bad_token = error_code == "BADTOKEN" and not self._is_cancelled()
+        if is_bad_token:
             self._entries.invalidate_all_entries()
-        if not self._finish_call(encoded_sequence, is_command_error or error_code in ("BADREPLY", "BADTOKEN")):
+        if not self._finish_call(encoded_sequence, is_command_error or is_bad_token or error_code == "BADREPLY"):
             return
         # An earlier call, perhaps of another process, may have used the caller's request ID.
         may_have_other_attempt = self._has_unknown_attempt or self._command.request_id is not None

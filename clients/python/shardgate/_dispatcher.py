@@ -3,6 +3,7 @@ import random
 import time
 import uuid
 from collections import OrderedDict, deque
+from collections.abc import Callable
 from itertools import takewhile
 
 from ._call import Call, CallContext, OutcomeHandler
@@ -52,8 +53,15 @@ class Dispatcher(CallContext):
             error_text = next(iter(self._password_errors_by_router.values()), self._format_unavailable_error())
             raise NotAppliedError(error_text) from None
 
-    def submit_call(self, entries: SessionEntries, command: Command[object], handle_outcome: OutcomeHandler) -> None:
-        call = Call(self, entries, command, time.monotonic() + self.settings.call_timeout_seconds, handle_outcome)
+    def submit_call(
+        self,
+        entries: SessionEntries,
+        command: Command[object],
+        handle_outcome: OutcomeHandler,
+        is_cancelled: Callable[[], bool],
+    ) -> None:
+        deadline = time.monotonic() + self.settings.call_timeout_seconds
+        call = Call(self, entries, command, deadline, handle_outcome, is_cancelled)
         max_in_flight_count = self.settings.max_in_flight_count
         if self._is_closed:
             call.fail_call(_CLOSED_ERROR)

@@ -37,6 +37,31 @@ class ClientTest(FakeRouterTestCase):
         with self.assertRaisesRegex(NotAppliedError, "^WRONGPASS"):
             await self.connect_client(*routers, connection_count=1, user="game", password="other")
 
+    async def test_badtoken_of_a_cancelled_task_leaves_the_refused_entry(self) -> None:
+        self.assertEqual(await self.get_entry_after_unobserved_badtoken(is_cancelled=True), "7")
+
+    @unittest.expectedFailure
+    async def test_badtoken_of_a_task_that_nobody_awaits_leaves_the_refused_entry(self) -> None:
+        self.assertEqual(await self.get_entry_after_unobserved_badtoken(is_cancelled=False), "7")
+
+    async def get_entry_after_unobserved_badtoken(self, is_cancelled: bool) -> str:
+        router = await self.start_router()
+        client = await self.connect_client(router, connection_count=1)
+        session = client.resume_session(encode_token(CLUSTER_ID_WITH_POOLS, {1: 7}))
+        refused_task = asyncio.create_task(session.execute_command(WRITE))
+        refused_id, *_ = await router.receive_call()
+        if is_cancelled:
+            refused_task.cancel()
+        router.writer.write(f"*3\r\n:{refused_id}\r\n:-1\r\n-BADTOKEN lost\r\n".encode())
+        # The second session's reply follows the refusal on the only connection.
+        for caller in (client.create_session(), session):
+            task = asyncio.create_task(caller.execute_command(WRITE))
+            call_id, entry, *_ = await router.receive_call()
+            router.writer.write(f"*3\r\n:{call_id}\r\n:8\r\n+OK\r\n".encode())
+            await task
+        await asyncio.gather(refused_task, return_exceptions=True)
+        return entry
+
     async def test_a_write_leaves_a_silent_router_with_its_request_id(self) -> None:
         routers = [await self.start_router(), await self.start_router()]
         client = await self.connect_client(*routers, router_timeout_seconds=0.5)

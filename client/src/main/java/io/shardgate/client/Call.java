@@ -314,7 +314,10 @@ final class Call<T extends @Nullable Object> {
         String errorCode = ShardgateException.parseErrorCode(errorText);
         boolean hasRevealedState =
                 RetryPolicy.isCommandError(errorCode) || errorCode.equals(ShardgateException.BADREPLY);
-        boolean isBadToken = errorCode.equals("BADTOKEN");
+        // After a future's cancellation or timeout, the entries must stay, so that the application's next call gets the
+        // error.
+        boolean isBadToken =
+                errorCode.equals("BADTOKEN") && !(callback instanceof CallFuture<?> future && future.isDone());
         if (isBadToken) {
             synchronized (entries) {
                 entries.invalidateAllEntries();

@@ -28,6 +28,23 @@ class CallOutcomeTest extends FakeRouterFixture {
     }
 
     @Test
+    void badTokenOfACancelledFutureLeavesTheRefusedEntry() throws Exception {
+        ShardgateClient client =
+                connectClient(createSettings(startRouter()).setThreadCount(1).setConnectionsPerThread(1));
+        Session session = client.createSession();
+        answerCall(session, WRITE, 7);
+        CompletableFuture<Long> read = session.submitCommand(READ);
+        ReceivedCall refusedCall = calls.take();
+
+        read.cancel(false);
+        refusedCall.sendReply(-1, "-BADTOKEN lost");
+        // This reply follows the refusal on the only connection.
+        answerCall(client.createSession(), READ, 1);
+
+        assertThat(answerCall(session, READ, 7).arguments().get(2)).isEqualTo("7");
+    }
+
+    @Test
     void unsentCallWithTheCallersIdHasUnknownOutcome() throws Exception {
         FakeRouter router = startRouter();
         ShardgateClient client =
