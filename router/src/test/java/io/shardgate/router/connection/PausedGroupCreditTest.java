@@ -3,7 +3,10 @@ package io.shardgate.router.connection;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.protocol.RespRequestException;
+import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.CreditPool;
@@ -171,6 +174,40 @@ class PausedGroupCreditTest {
         writer.sendCommands("HSET {b}:save first " + value + " second " + value);
 
         assertLargeReadIsAnswered();
+    }
+
+    @Test
+    @ExpectedFailure(READ_DESCRIPTION)
+    void waitingCommandsThatBeginWithAHealthyKeyLeaveTheReserve() throws RespRequestException {
+        sendSaves(100);
+        sendLargeReads("{a}:profiles");
+
+        assertLoginsAreAnswered(1);
+    }
+
+    @Test
+    void waitingCommandsThatBeginWithAPausedKeyLeaveTheReserve() throws RespRequestException {
+        sendSaves(100);
+        sendLargeReads("{b}:profiles");
+
+        assertLoginsAreAnswered(1);
+    }
+
+    /** Each MGET gets the credit for its input as in a server, when only {@code firstKey} has arrived. Its other keys are paused. */
+    private void sendLargeReads(String firstKey) throws RespRequestException {
+        partValue = formatValue(1);
+        String command = "MGET " + firstKey + (" {b}:" + "x".repeat(500)).repeat(100);
+        RespRequestParser parser = new RespRequestParser();
+        String prefix = "*102\r\n$4\r\nMGET\r\n$" + firstKey.length() + "\r\n" + firstKey + "\r\n";
+        assertThat(parser.parseRequest(Unpooled.copiedBuffer(prefix, US_ASCII))).isNull();
+        for (int index = 0; index < 50; index++) {
+            RecordingClient reader = connectClient();
+            int groupId = reader.connection.estimateGroupId(parser).orElseThrow();
+            if (reader.owner.account.ensureGroupCredit(command.length(), groupId)) {
+                reader.sendCommands(command);
+            }
+            serveGroups(1);
+        }
     }
 
     private void assertLargeReadIsAnswered() {
