@@ -99,7 +99,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A burst of reads waited for a down group although the reserve was free](waiters-miss-the-reserve.md)
 - [A save for a down group kept the large commands of other groups waiting (partly open)](down-group-keeps-the-overdraft.md)
 - [Commands that waited for a down group kept the replies of healthy ones](retained-parts-fill-the-pool.md)
-- [A small command waited for a down group after a large request (open)](read-buffer-fills-allowance.md)
+- [A small command waited for a down group after a large request](read-buffer-fills-allowance.md)
 - [Commands on several groups take the reserve of the healthy ones (open)](multi-group-input-takes-reserve.md)
 - [Thousands of pipelines ran one at a time](many-pipelines-run-serially.md)
 - [Concurrent `CLIENT LIST` commands stalled a router](client-list-stalls-router.md)

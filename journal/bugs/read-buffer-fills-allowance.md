@@ -7,6 +7,12 @@
 **Cause.** Netty shrinks the read buffer step by step after a large request. One step is 8 KiB, which equals the connection's allowance, so that buffer needed nothing from the pool and left nothing for its commands.
 The parser needs 1 KiB of credit to begin a command. It has no key then, so it waited without a group, and could not use the reserve for healthy groups.
 
-**Still open.**
+A pipeline's queued input could fill the allowance in the same way, without an earlier large request.
 
-**Tests.** `AllowanceTest.readAfterALargeRequestNeedsNoPoolCredit` and `shortPipelineAfterALargeRequestNeedsNoPoolCredit` are expected failures.
+**Fix.**
+
+1. A connection without a running command or an unsent reply begins its next command without credit, as a multiplexed one does. Parsing frees the buffer, or reveals the group, so that any wait can use the reserve.
+   A request of 4 KiB or more and each reply still need credit, so a connection exceeds its credit by the beginning of at most one command.
+2. A read buffer above 2 KiB needs 2 KiB of credit beside it. With only the first change, the first of two pipelined `GET`s still needed the pool, because their buffer is freed only after the second.
+
+**Tests.** `AllowanceTest`. Its three tests fail without the fix, and `shortPipelineAfterALargeRequestNeedsNoPoolCredit` fails with only the first change.

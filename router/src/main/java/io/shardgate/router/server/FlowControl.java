@@ -83,11 +83,12 @@ final class FlowControl {
         return hasSpillFailed && getReservedBytes() == 0 && input.getQueuedBytes() >= MAX_OVERDRAFT_INPUT_BYTES;
     }
 
-    /** Returns the size of the next read. */
+    /** Returns the size of the next read. A buffer that only the allowance covers leaves a part of it for running its commands. */
     int reserveReadBuffer(int preferredBytes) {
         long coveredBytes = Math.max(SMALL_BUFFER_BYTES, input.getSpareBytes() + getReservedBytes());
         boolean hasCredit = preferredBytes <= coveredBytes
-                || (connection.isAuthenticated() && account.ensureCredit(preferredBytes, selectPriority()));
+                || (connection.isAuthenticated()
+                        && account.ensureCredit(preferredBytes + SMALL_BUFFER_BYTES, selectPriority()));
         return hasCredit ? preferredBytes : (int) coveredBytes;
     }
 

@@ -258,7 +258,8 @@ final class RequestReader {
                     ? output.getBufferedBytes() == 0
                             || account.ensureCredit(
                                     COMMAND_OVERHEAD_BYTES, output.isWritable() ? Priority.CALL_INPUT : Priority.CALL)
-                    : ensureOrderedCredit(COMMAND_OVERHEAD_BYTES);
+                    // Queued input can use up all credit, and only parsing frees it or reveals the command's group.
+                    : !hasEarlierCommands() || account.ensureCredit(COMMAND_OVERHEAD_BYTES, Priority.PIPELINED);
         }
         long neededBytes = incompleteBytes
                 + parser.estimateGrowthBytes(buffers.getFirstBuffer().readableBytes());
@@ -277,8 +278,13 @@ final class RequestReader {
         return isCall;
     }
 
+    /** Returns whether an ordered command is running, or its reply has not been sent. */
+    private boolean hasEarlierCommands() {
+        return connection.hasOrderedCommands() || output.getBufferedBytes() > 0;
+    }
+
     private boolean ensureOrderedCredit(long byteCount) {
-        if (account.hasCredit(byteCount) || connection.hasOrderedCommands() || output.getBufferedBytes() > 0) {
+        if (account.hasCredit(byteCount) || hasEarlierCommands()) {
             return account.ensureCredit(byteCount, Priority.PIPELINED);
         }
         OptionalInt groupId = connection.estimateGroupId(parser);

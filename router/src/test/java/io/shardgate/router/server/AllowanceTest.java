@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.router.memory.ManualOwner;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -37,13 +36,11 @@ class AllowanceTest {
     }
 
     @Test
-    @ExpectedFailure(WAITER_DESCRIPTION)
     void readAfterALargeRequestNeedsNoPoolCredit() throws Exception {
         assertReadsAfterLargeRequestAreAnswered(1);
     }
 
     @Test
-    @ExpectedFailure(WAITER_DESCRIPTION)
     void shortPipelineAfterALargeRequestNeedsNoPoolCredit() throws Exception {
         assertReadsAfterLargeRequestAreAnswered(2);
     }
@@ -76,5 +73,12 @@ class AllowanceTest {
             replies.append(new String(input.readNBytes(input.available()), ISO_8859_1));
         }
         assertThat(replies.toString()).isEqualTo(expectedReplies);
+    }
+
+    @Test
+    void pipelineWhoseInputFillsTheAllowanceNeedsNoPoolCredit() throws Exception {
+        ManualOwner.exhaustPool(fixture.server.getPool());
+
+        assertAnsweredWithoutWaiting("PING\r\n".repeat(5_000), "+PONG\r\n".repeat(5_000));
     }
 }
