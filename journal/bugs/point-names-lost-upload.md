@@ -13,7 +13,7 @@ Each read of the archive also checks the last point's new objects, because its w
 **Rejected.** A check of each group's last object: the upload continues after the rollback. A listing of a directory archive in each round: a written shard has 60,480 segments by default,
 so an upload now reports each segment, and the check tests those names. Deleting a point that fails the second check: another coordinator or a feed may already have used it.
 
-**Cost.** Each round makes two listings on S3, or two file tests per segment, for each written shard, in up to 16 concurrent calls; this was not measured with hundreds of shards.
+**Cost.** Each round makes two listings on S3, or two file tests per segment, for each written shard, in up to 16 concurrent calls. With 256 written shards on SeaweedFS behind a delay of 20 ms, on four busy cores, a point took 5.2 s instead of 1.35 s (one run each).
 A member that writes to another directory with the last point now stops the backup, with a problem in `status`.
 
 **Limit.** A rollback between the first check and the write leaves that one point unrestorable, because no store has a write that depends on other objects. The backup reports it, and `backup verify` names the object.

@@ -19,6 +19,9 @@ final class StoppedArchives {
     private static final long REPETITION_DELAY_MILLIS = 120_000;
 
     private static final class StoppedArchive {
+        /** Those from before the backup's start. Its points list one only if its group still reported it. */
+        List<StoreDifference> earlierDifferences = List.of();
+
         List<StoreDifference> recordedDifferences = List.of();
         boolean isCallRunning;
 
@@ -33,6 +36,10 @@ final class StoppedArchives {
     private final Map<List<Integer>, StoreDifference> differences = new LinkedHashMap<>();
 
     private long clusterId;
+    private String runningUrl = "";
+
+    /** The state with which the running backup's archive begins once it is stopped. */
+    private StoppedArchive runningArchive = new StoppedArchive();
 
     StoppedArchives(CoordinatorContext context) {
         this.context = context;
@@ -40,8 +47,18 @@ final class StoppedArchives {
 
     void applySettings(BackupSettings settings) {
         clusterId = settings.clusterId();
+        for (String url : settings.stoppedUrls()) {
+            archivesByUrl.putIfAbsent(url, url.equals(runningUrl) ? runningArchive : new StoppedArchive());
+        }
+        if (!settings.url().equals(runningUrl)) {
+            runningUrl = settings.url();
+            StoppedArchive former = archivesByUrl.get(runningUrl);
+            runningArchive = new StoppedArchive();
+            runningArchive.earlierDifferences = former != null && lacksDifference(former)
+                    ? former.earlierDifferences
+                    : List.copyOf(differences.values());
+        }
         archivesByUrl.keySet().retainAll(settings.stoppedUrls());
-        settings.stoppedUrls().forEach(url -> archivesByUrl.computeIfAbsent(url, _ -> new StoppedArchive()));
         archivesByUrl.forEach(this::updateArchive);
     }
 
@@ -80,7 +97,13 @@ final class StoppedArchives {
     }
 
     private boolean lacksDifference(StoppedArchive archive) {
-        return !archive.recordedDifferences.containsAll(differences.values());
+        return !archive.recordedDifferences.containsAll(listLaterDifferences(archive));
+    }
+
+    private List<StoreDifference> listLaterDifferences(StoppedArchive archive) {
+        return differences.values().stream()
+                .filter(difference -> !archive.earlierDifferences.contains(difference))
+                .toList();
     }
 
     private void updateArchive(String url, StoppedArchive archive) {
@@ -93,7 +116,7 @@ final class StoppedArchives {
         if (archive.isCallRunning || !archive.equals(archivesByUrl.get(url))) {
             return;
         }
-        List<StoreDifference> writtenDifferences = List.copyOf(differences.values());
+        List<StoreDifference> writtenDifferences = listLaterDifferences(archive);
         long archiveClusterId = clusterId;
         archive.isCallRunning = true;
         context.callArchive(
