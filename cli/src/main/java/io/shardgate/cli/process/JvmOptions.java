@@ -94,6 +94,8 @@ public final class JvmOptions {
         Collections.addAll(
                 options,
                 "-XX:+UseCompactObjectHeaders",
+                // With ZGC, they can read a relocated object's former memory, and so a wrong file descriptor.
+                "-XX:-UseFastJNIAccessors",
                 // The launcher reports a missing class archive.
                 "-Xlog:cds*=off,aot*=off",
                 // Writeback of the memory-mapped counter file can stall a safepoint while the disk is busy.

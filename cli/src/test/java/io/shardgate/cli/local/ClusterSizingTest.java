@@ -29,7 +29,7 @@ class ClusterSizingTest {
     void selectsLowPauseCollectorForFewGroupsOnLargeMachine() {
         ClusterSizing sizing = ClusterSizing.computeSizing(DEFAULT_LAYOUT, LARGE_MACHINE, null);
         assertThat(JvmOptions.listServerOptions(Role.STORAGE, sizing.getResources(Role.STORAGE)))
-                .contains("-XX:+UseZGC", "-Xms672m", "-Xmx672m");
+                .contains("-XX:+UseZGC", "-XX:-UseFastJNIAccessors", "-Xms672m", "-Xmx672m");
     }
 
     @Test
