@@ -75,6 +75,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A client that did not read kept other clients' large reads refused](replies-of-an-inactive-client.md)
 - [Copies of a reply ended a router](reply-copies.md)
 - [`HRANDFIELD` with `WITHVALUES` in a transaction ended a router](flattened-pairs-end-router.md)
+- [The JVM could use a wrong file descriptor](jvm-read-wrong-descriptor.md)
 - [The validation of read-only transactions ended a router](read-validation-without-credit.md)
 - [A write's `HRANDFIELD` depended only on its request ID](sample-depended-on-request-id.md)
 - [A resent pipeline read the state after its own write](resent-read-before-write.md)
@@ -499,6 +500,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Twelve large draws of `HRANDFIELD` took over two minutes](concurrent-draws-took-minutes.md)
 - [The manual misdated a participant's line in the feed](participant-line-time.md)
 - [A player's restore confused two points of one number](player-restore-with-repeated-point-number.md)
+- [A shard that returned to its group forgot a scrub's difference](returning-shard-forgot-difference.md)
 - [`--tag` selected another player under an uninstalled locale](tag-under-missing-locale.md)
 - [`--log-level debug` logged the S3 session token](session-token-in-debug-log.md)
 - [One host's scrapes delayed `/ready`](shared-scrapes.md)

@@ -14,7 +14,7 @@ has the difference. `backup stop` forgets the archives whose last call has faile
 A first version kept every reported difference. A point lists only the last one of a shard and group, so after two differences and a stop, all points would have been suspect.
 
 **A regression of that fix.** An independent model tester of the backup let a shard move away and back after a scrub's repair, so that its group no longer reported the difference. The points of a later backup
-did not list it, and the stop then recorded it as new, which made them all suspect. The coordinator now omits the differences that it knew before a backup's start (`BackupAfterDifferenceTest`).
+did not list it, and the stop then recorded it as new, which made them all suspect. The coordinator now omits the differences that it knew before a backup's start (`BackupAfterDifferenceTest`, which removes the group, because a [returning shard keeps its difference](returning-shard-forgot-difference.md)).
 
 **Cost.** Two optional fields with tag 1020. A stopped archive is no longer left unchanged, and a deleted one becomes a problem in `status` once any scrub has found a difference.
 A stopped copy of the cluster whose own scrub finds a difference marks the original's points, until the original writes its next one.

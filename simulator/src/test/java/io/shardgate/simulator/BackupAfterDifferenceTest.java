@@ -15,14 +15,14 @@ class BackupAfterDifferenceTest {
     private final Scenario scenario = DamageScenario.createScenario(2, 2, new ScrubSettings(2_000, 1_000));
 
     @Test
-    void stopDoesNotRecordADifferenceThatItsGroupHadCeasedToReport() throws IOException {
+    void stopDoesNotRecordTheEarlierDifferenceOfARemovedGroup() throws IOException {
         StorageHost follower = scenario.getAsyncFollower(0);
         new DamageScenario(scenario).submitDeposits(5);
         follower.alterStore(DamageScenario.findStoreId(follower, 0), 0);
         scenario.runUntil(() -> !follower.getImage().listQuarantines().isEmpty());
         scenario.runForMillis(15_000);
         scenario.completeMove(0, 1);
-        scenario.completeMove(0, 0);
+        scenario.cluster.runCommand(new AdminCommand.RemoveGroup(0), AdminResult.Done.class);
         ArchiveFixture backup = new ArchiveFixture(scenario);
 
         scenario.cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);

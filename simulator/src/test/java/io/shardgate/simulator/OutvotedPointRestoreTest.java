@@ -187,6 +187,19 @@ class OutvotedPointRestoreTest {
     }
 
     @Test
+    void differenceOfAShardThatMovesAwayAndBackBeforeTheNextPointIsKept() throws IOException {
+        Fault loss = scenario.network.dropMessages(Scenario.hasType(CutRequest.class));
+        waitForQuarantine();
+        scenario.runForMillis(5_000);
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(5_000);
+        scenario.completeMove(0, 0);
+        loss.endFault();
+
+        assertOnlyEarlierPointsAreSuspect();
+    }
+
+    @Test
     void backupContinuesIfTheShardMovesToAShorterLogDuringTheRoundThatLearnsOfTheDifference() throws IOException {
         Fault loss = scenario.network.dropMessages(Scenario.hasType(CutRequest.class));
         new DamageScenario(scenario).submitDeposits(200);

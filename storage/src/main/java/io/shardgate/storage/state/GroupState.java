@@ -476,8 +476,7 @@ public final class GroupState {
         }
         if (!shard.phase.hasStore()) {
             changeCount++;
-            shard.scrubResult =
-                    shard.phase == ShardPhase.ABSENT ? shard.scrubResult.retainLastDifference() : ScrubResult.NONE;
+            shard.scrubResult = shard.scrubResult.retainLastDifference();
         }
         if (!hadStore && hasIncompleteClone(shard)) {
             shard.replica = replicas.createMissingReplica(shard.getStoreId());
