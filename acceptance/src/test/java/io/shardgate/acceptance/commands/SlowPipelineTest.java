@@ -13,23 +13,29 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A pipeline that takes a long time must still get a reply for each command. */
 class SlowPipelineTest {
-    @Test
-    void terminatedRouterAnswersTheCommandsThatItHasReceived() throws Exception {
+    /** The second pipeline outlasts the 30 s in which the rest of a shutdown must end. */
+    @ParameterizedTest
+    @CsvSource({"10ms, 1000", "200ms, 180"})
+    void terminatedRouterAnswersTheCommandsThatItHasReceived(String syncDelay, int writeCount) throws Exception {
         try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1);
                 Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getRouterPort(0))) {
             for (String nodeId : cluster.listMemberIdsByRole(0)) {
-                cluster.runCommand("fault", "lag", "--node", nodeId, "--sync-delay", "10ms")
+                cluster.runCommand("fault", "lag", "--node", nodeId, "--sync-delay", syncDelay)
                         .assertSuccess();
             }
             BufferedReader input =
-                    sendPipeline(socket, "SET first 1\r\n" + "HSET items a 1\r\nHLEN items\r\n".repeat(1_000));
+                    sendPipeline(socket, "SET first 1\r\n" + "HSET items a 1\r\nHLEN items\r\n".repeat(writeCount));
 
             cluster.terminateNode("router-0");
 
-            assertThat(countLines(input, 2_000, 0)).as("replies after SIGTERM").isEqualTo(2_000);
+            assertThat(countLines(input, 2 * writeCount, 0))
+                    .as("replies after SIGTERM")
+                    .isEqualTo(2 * writeCount);
         }
     }
 
