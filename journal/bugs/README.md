@@ -70,6 +70,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [Pipelined MGETs waited for one timeout after another](multi-slot-reads-in-outage.md)
 - [An oversized request got two replies](oversized-request-answered-twice.md)
 - [Pipelines of small MGETs were refused](parts-in-pipeline-window.md)
+- [The shutdown timeout cut a router's drain](shutdown-timeout-cut-drain.md)
 - [SIGTERM cut a received pipeline](pipeline-at-sigterm.md)
 - [A queued large write hid a stall](queued-write-hides-a-stall.md)
 - [A client that did not read kept other clients' large reads refused](replies-of-an-inactive-client.md)

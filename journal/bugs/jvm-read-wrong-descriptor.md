@@ -21,6 +21,6 @@ collects garbage constantly, and the host preempted its threads. A wrong value t
 
 **Fix.** Every JVM that the launcher starts has `-XX:-UseFastJNIAccessors`.
 
-**Cost.** Each such read enters the VM, once or twice for a system call.
+**Cost.** Each such read enters the VM, once or twice for a system call. [The benchmark](../../docs/performance.md#the-cost-of-the-fixes-in-040) does not resolve that.
 
 **Test.** `ClusterSizingTest.selectsLowPauseCollectorForFewGroupsOnLargeMachine` requires the option. The probe is not a test, because it needs a race.

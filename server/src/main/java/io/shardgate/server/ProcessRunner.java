@@ -48,9 +48,10 @@ public final class ProcessRunner {
 
     private static void shutDownProcess(ServerProcess process) {
         LOGGER.info("Shutting down");
-        CompletableFuture.delayedExecutor(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+        Duration timeout = SHUTDOWN_TIMEOUT.plus(process.getExtraDrainTimeout());
+        CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(() -> haltWithFailure(
-                        new IllegalStateException("shutdown took more than " + SHUTDOWN_TIMEOUT.toSeconds() + " s")));
+                        new IllegalStateException("shutdown took more than " + timeout.toSeconds() + " s")));
         process.close();
         if (process.getFailure().isDone()) {
             haltWithFailure(process.getFailure().join());

@@ -97,6 +97,11 @@ public final class RouterProcess extends ServerProcess {
     }
 
     @Override
+    Duration getExtraDrainTimeout() {
+        return DRAIN_TIMEOUT;
+    }
+
+    @Override
     void drainComponents() {
         stopReporter.run();
 

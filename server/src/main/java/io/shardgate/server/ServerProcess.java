@@ -61,6 +61,11 @@ public abstract class ServerProcess implements AutoCloseable {
     /** Finishes or hands over the current work, within a bounded time. */
     abstract void drainComponents();
 
+    /** Returns the time that {@link #drainComponents} may take in addition to that of an ordinary shutdown. */
+    Duration getExtraDrainTimeout() {
+        return Duration.ZERO;
+    }
+
     /** Completes with the cause if the process fails. The owner must then exit, or call {@link #close}. */
     public final CompletableFuture<Throwable> getFailure() {
         return failure;
