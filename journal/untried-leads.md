@@ -16,3 +16,6 @@ Independent model testers and fixers noted these from reading the code. None has
 | Backup | Copying lost points back into an archive that has continued may let the retention delete a needed checkpoint. |
 | Recovery | The check of trades reads its pages one at a time, and made one `group recover` take 100 s instead of 11 s. Routers log each half-done decision several times a second. |
 | Router | On a host without spare CPU, one router answered `CLUSTERDOWN` about 8 s into a zone's partition instead of 15 s, and `CLIENT LIST` once seemed to wait during a group's outage (both seen once). |
+| Backup | While a backup runs, a scrub's difference travels only with a cut, so a stopped archive gets its mark, and `status` its problem, only in the next round (seen). `backup start` under 0.3.0 probably drops the list of stopped archives. |
+| Backup | After a group's removal, `backup stop` may make a clean archive suspect that has replaced a deleted one under the same URL. |
+| Commands | Over RESP2, `GETREPLY` nested the pairs of `HRANDFIELD ... WITHVALUES`, although the original reply was flat (seen once). |

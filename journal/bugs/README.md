@@ -534,3 +534,6 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A check required a log that a snapshot had replaced](snapshot-during-loss-of-two-disks.md)
 - [Several fault tests had become weaker](stricter-exclusion-checks.md)
 - [`IoErrorTest` failed on a loaded machine](untraced-reserve.md)
+- [A test did not resend an admin request that a starting coordinator had reset](admin-request-during-coordinator-start.md)
+- [A read of receipts left its snapshot open on a damaged store](receipt-read-left-snapshot-open.md)
+- [A stale router of the benchmark got its route without a refusal](stale-router-learned-from-survey.md)
