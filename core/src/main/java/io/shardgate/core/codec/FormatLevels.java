@@ -12,7 +12,7 @@ public final class FormatLevels {
     public static final int MIN_RUNNING = 3;
 
     /** The newest level that this build can read and write. */
-    public static final int MAX_SUPPORTED = 5;
+    public static final int MAX_SUPPORTED = 6;
 
     /** The first level at which restarted groups and added pools skip the sequences that a restore may have undone. */
     public static final int RESTART_SKIPS = 3;
@@ -66,6 +66,18 @@ public final class FormatLevels {
 
     /** The first level at which a storage node stores the history of its group's clocks. */
     public static final int CLOCK_HISTORY = 5;
+
+    /** The first level at which a write to a large hash stores only its own fields. */
+    public static final int INCREMENTAL_HASH_WRITES = 6;
+
+    /** The first level at which a log needs one write for each sync. */
+    public static final int SINGLE_WRITE_LOG_SYNCS = 6;
+
+    /** The first level at which a move may catch up by copying further table files. */
+    public static final int FILE_CATCH_UP = 6;
+
+    /** The first level at which a storage process may host several members. */
+    public static final int SHARED_PROCESSES = 6;
 
     private FormatLevels() {}
 
