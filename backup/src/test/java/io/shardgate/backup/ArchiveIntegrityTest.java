@@ -300,7 +300,7 @@ class ArchiveIntegrityTest {
                 new PointName(pointNumber, pointNumber * 1_000, kind),
                 new RestorePoint(
                         1,
-                        FormatLevels.BACKUP,
+                        FormatLevels.MIN_RUNNING,
                         List.of(),
                         List.of(chains),
                         List.of(),

@@ -217,6 +217,6 @@ class ArchiveTest {
     private void writePoint(long timeMillis, ShardChain chain) throws IOException {
         archive.writePoint(
                 new PointName(++pointNumber, timeMillis, PointName.Kind.CONSISTENT),
-                new RestorePoint(1, FormatLevels.BACKUP, List.of(), List.of(chain), List.of(), regressionNumber));
+                new RestorePoint(1, FormatLevels.MIN_RUNNING, List.of(), List.of(chain), List.of(), regressionNumber));
     }
 }

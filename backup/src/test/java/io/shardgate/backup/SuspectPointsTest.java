@@ -164,6 +164,14 @@ class SuspectPointsTest {
         archive.writePoint(
                 names.getLast(),
                 new RestorePoint(
-                        backupId, FormatLevels.BACKUP, List.of(), CHAINS, List.of(), 0, rule, differences, List.of()));
+                        backupId,
+                        FormatLevels.MIN_RUNNING,
+                        List.of(),
+                        CHAINS,
+                        List.of(),
+                        0,
+                        rule,
+                        differences,
+                        List.of()));
     }
 }

@@ -186,6 +186,6 @@ class WriteFeedTest implements WriteFeed.Listener {
     }
 
     private static RestorePoint createPoint(ShardChain... chains) {
-        return new RestorePoint(1, FormatLevels.BACKUP, List.of(), List.of(chains), List.of(), 0);
+        return new RestorePoint(1, FormatLevels.MIN_RUNNING, List.of(), List.of(chains), List.of(), 0);
     }
 }

@@ -212,12 +212,6 @@ public final class CommandEngine {
                 if (lookup.storedRecord() != null) {
                     return answerDuplicate(lookup.storedRecord(), request);
                 }
-                if (!keyspace.getContext().hasTime() && CommandLevels.needsLevel4(command)) {
-                    // This follows the lookup and stores no record, so a retry gets its reply and a refused ID stays
-                    // unused.
-                    rows.rollBack(0);
-                    throw new CommandException(CommandLevels.UPGRADE_ERROR);
-                }
                 if (command.type() == CommandType.ERASETAG) {
                     reply = TagErasure.eraseTag(keyspace, command.arguments()[1]);
                 } else if (RequestBatch.isBatch(command)) {

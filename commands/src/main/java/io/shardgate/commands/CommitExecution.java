@@ -130,13 +130,10 @@ final class CommitExecution {
             return createResult(encodeRetryError());
         }
         int savepoint = rows.getSavepoint();
-        CommitDecision decision = CommitDecision.decodeValue(CommitCommands.getEncodedDecision(command));
-        byte[] votes = {};
-        if (request.usesReceipts()) {
-            decision = decision.withReaderMask(CommitCommands.computeReaderMask(
-                    CommitCommands.parseTransaction(command.arguments()), CommitCommands.getPartIndexes(command)));
-            votes = StoredVote.encodeVotes(decision);
-        }
+        CommitDecision decision = CommitDecision.decodeValue(CommitCommands.getEncodedDecision(command))
+                .withReaderMask(CommitCommands.computeReaderMask(
+                        CommitCommands.parseTransaction(command.arguments()), CommitCommands.getPartIndexes(command)));
+        byte[] votes = StoredVote.encodeVotes(decision);
         // The decision precedes the steps, so that a write which exceeds its limit fails as a step.
         saveRow(decisionKey, decision.encodeValue());
         replies.addFirst(executeSteps(keyspace, command.steps()));
@@ -153,7 +150,7 @@ final class CommitExecution {
 
     private byte[] queryDecision() {
         byte[] decision = rows.copyRow(TransactionRows.createDecisionKey(command.slot(), attemptId));
-        if (decision == null && request.usesReceipts()) {
+        if (decision == null) {
             // A forced recovery has brought back an intent whose resolution was confirmed.
             decision = Receipts.findDecision(rows, command.slot(), attemptId);
         }
@@ -194,7 +191,8 @@ final class CommitExecution {
             }
             var participant =
                     new CommitDecision.Participant(CommitCommands.getKey(intent.prepare()), committedSequence);
-            saveReceipt(
+            Receipts.saveReceipt(
+                    rows,
                     command.slot(),
                     attemptId,
                     writeSteps.isEmpty() ? Receipts.Role.READER : Receipts.Role.WRITER,
@@ -209,7 +207,7 @@ final class CommitExecution {
 
     /** A deposed primary may never have had the intent. It cannot commit this change, so it does not acknowledge the resolution. */
     private int confirmAbsence(long prepareSequence) {
-        TransactionRows.saveMarker(rows, request.usesReceipts());
+        TransactionRows.saveMarker(rows);
         return rows.getLostHistory().isWriteLost(prepareSequence)
                 ? CommitCommands.POSSIBLY_LOST
                 : CommitCommands.NO_INTENT;
@@ -224,16 +222,10 @@ final class CommitExecution {
             byte[] decision = rows.copyRow(key);
             if (decision != null) {
                 rows.deleteRow(key);
-                saveReceipt(slot, arguments[index + 1], Receipts.Role.HOME, decision);
+                Receipts.saveReceipt(rows, slot, arguments[index + 1], Receipts.Role.HOME, decision);
             }
         }
         return RespValues.OK;
-    }
-
-    private void saveReceipt(int slot, byte[] receiptAttemptId, Receipts.Role role, byte[] encodedDecision) {
-        if (request.usesReceipts()) {
-            Receipts.saveReceipt(rows, slot, receiptAttemptId, role, encodedDecision);
-        }
     }
 
     private byte[] executeSteps(Keyspace stepKeyspace, List<DataCommand> steps) {
@@ -246,8 +238,8 @@ final class CommitExecution {
     }
 
     private void saveRow(byte[] key, byte[] value) {
-        if (!TransactionRows.hasCurrentMarker(rows, request.usesReceipts())) {
-            TransactionRows.saveMarker(rows, request.usesReceipts());
+        if (!TransactionRows.hasCurrentMarker(rows)) {
+            TransactionRows.saveMarker(rows);
         }
         rows.putRow(key, value);
     }

@@ -4,6 +4,7 @@ import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.keyspace.ChunkedValue;
 import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.SipHash;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
@@ -26,7 +27,7 @@ public final class WriteRequest {
     private @Nullable DataCommand command;
     private long digest;
     private boolean isYielding;
-    private boolean usesReceipts;
+    private int formatLevel = FormatLevels.MIN_RUNNING;
 
     public WriteRequest(byte[] requestId, byte[][] arguments) {
         this(requestId, arguments, 0);
@@ -134,13 +135,13 @@ public final class WriteRequest {
         return isYielding;
     }
 
-    /** Needs {@link io.shardgate.core.codec.FormatLevels#TRANSACTION_RECEIPTS}. */
-    public void enableReceipts() {
-        usesReceipts = true;
+    /** The write may store only what the group's committed {@code formatLevel} permits. */
+    public void setFormatLevel(int formatLevel) {
+        this.formatLevel = formatLevel;
     }
 
-    boolean usesReceipts() {
-        return usesReceipts;
+    public int getFormatLevel() {
+        return formatLevel;
     }
 
     /** Throws CommandException if the arguments are not a valid write. */

@@ -213,7 +213,7 @@ final class ElectedCoordinator {
                                         supervisors.getSupervisor(group).learnFromRouter(route)));
                 request.lastCommits().forEach(recoveries::recordCommit);
                 reachability.addRouter(sender, request.routerId());
-                outages.addRouter(sender, request.maxFormatLevel());
+                outages.addRouter(sender);
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
             case ControlMessage.SplitReply reply -> tracker.splits.handleReply(reply);

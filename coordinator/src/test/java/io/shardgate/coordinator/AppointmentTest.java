@@ -66,21 +66,6 @@ class AppointmentTest {
     }
 
     @Test
-    void blankMemberCompletesThreeOnlyBesideAnEarlierRelease() {
-        cluster.restartNode("a0").lastIndex = 9;
-        cluster.restartNode("b0");
-        cluster.wipeNode("c0");
-        cluster.advanceTime(1_000);
-        assertThat(cluster.getGroup(0).isServing()).isFalse();
-
-        cluster.restartNode("b0").isEarlierRelease = true;
-        cluster.advanceTime(1_000);
-
-        assertThat(cluster.getGroup(0).isServing()).isTrue();
-        assertThat(cluster.getGroup(0).primary()).isEqualTo("a0");
-    }
-
-    @Test
     void blankMemberCompletesThreeAfterATermOfAnEarlierRelease() {
         cluster.getNode("a0").isEarlierRelease = true;
         cluster.advanceTime(500);

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 public enum ErrorCode {
     TOO_LARGE("TOOLARGE"),
     UNBATCH("UNBATCH"),
-    /** A router's replacement for the parse error of a node of an earlier release. */
-    UPGRADE_UNFINISHED("ERR the upgrade is unfinished"),
+
     REQUEST_ID_REUSED(RequestIds.REUSED_ERROR_PREFIX),
     REQUEST_ID_EXPIRED(RequestIds.EXPIRED_ERROR_PREFIX),
     REQUEST_ID_IN_FUTURE(RequestIds.FUTURE_ERROR_PREFIX),

@@ -5,7 +5,6 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -142,9 +141,6 @@ public final class Simulation {
         }
         if (features.hasErasure()) {
             featureLoads.add(new ErasedTags(cluster, players));
-        }
-        if (features.initialFormatLevel() < FormatLevels.TRANSACTIONS) {
-            players.acceptUpgradeErrors();
         }
     }
 

@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.ArchivedWrite;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ShardWrite;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,19 +93,6 @@ class ArchivedTimeTest {
 
         assertThat(backup.archive.listPoints().getLast().timeMillis())
                 .isBetween(startMillis, getTrueTimeMillis(scenario));
-    }
-
-    @Test
-    void writeHasNoTimeBeforeTheUpgrade() throws IOException {
-        Scenario scenario = new Scenario(
-                1,
-                ClusterSettings.createDefault(1, 2, 1),
-                cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.WRITE_TIMES - 1)));
-        ArchiveFixture backup = new ArchiveFixture(scenario);
-        scenario.submitDeposit();
-        backup.waitForRestorePoint();
-
-        assertThat(readWriteTime(backup, scenario.getTokenSequence())).isEqualTo(ShardWrite.NO_TIME);
     }
 
     private static void restartWithClockOffset(Scenario scenario, Host host, long offsetMillis) {

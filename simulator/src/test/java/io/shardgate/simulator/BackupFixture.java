@@ -51,12 +51,9 @@ abstract class BackupFixture {
     BackupFixture(ClusterSettings settings, int formatLevel) {
         cluster = new SimulatedCluster(context, settings);
         router = cluster.getRouters().getFirst();
-        // A cluster starts above level 3 only if no process supports a later level than the coordinators.
-        List<? extends Host> limitedHosts =
-                formatLevel >= FormatLevels.UNIQUE_SEQUENCES ? cluster.getHosts() : cluster.getCoordinators();
-        limitedHosts.forEach(host -> host.setMaxFormatLevel(formatLevel));
+        cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel));
         cluster.createCluster();
-        limitedHosts.forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
+        cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
         cluster.waitUntilHealthy();
         runForSeconds(2);
         assertThat(runCommand("SET", KEY, "saved")).isEqualTo("OK");

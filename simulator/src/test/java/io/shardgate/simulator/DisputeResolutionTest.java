@@ -4,12 +4,10 @@ import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.ResolveShard;
-import io.shardgate.core.admin.AdminCommand.UpgradeCluster;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.message.ControlMessage.DecisionNotice;
 import io.shardgate.core.message.RepairMessage.StoreReport;
@@ -224,28 +222,6 @@ class DisputeResolutionTest {
         assertRefusal(new ResolveShard(0, copyHost.getNodeId()), copyHost + " must be running");
 
         assertThat(getDispute(correctHost).decision()).isNull();
-    }
-
-    @Test
-    void disputeFromAnEarlierLevelIsResolvedAfterTheUpgrade() {
-        Scenario earlier = DamageScenario.createScenario(1, 1, SCRUB_SETTINGS, ShardDispute.DECISION_FORMAT_LEVEL - 1);
-        DamageScenario earlierDamage = new DamageScenario(earlier);
-        earlierDamage.submitDeposits(30);
-        StorageHost keptHost = earlierDamage.copyAlteredStore();
-        for (Host host : earlier.cluster.getHosts()) {
-            host.killProcess();
-            host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED);
-            host.startProcess();
-            earlier.runForMillis(5_000);
-        }
-        assertThat(earlier.awaitFirst(earlierDamage.startResolution(keptHost.getNodeId())))
-                .asString()
-                .contains("run 'cluster upgrade' first");
-
-        earlier.cluster.runCommand(new UpgradeCluster(), Done.class);
-        earlierDamage.resolveDispute(keptHost);
-
-        assertThat(earlier.readGold(earlier.player)).isEqualTo(3_000);
     }
 
     /** Without its peers' reports, no member acts on a decision. */

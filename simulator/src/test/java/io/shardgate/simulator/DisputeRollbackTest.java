@@ -5,47 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.core.codec.RecordCodec;
-import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.RepairMessage.StoreReport;
-import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members with a disputed shard return to the release of the cluster's format level, and are then upgraded again. */
-@ParameterizedClass
-@ValueSource(ints = {3, 4})
 class DisputeRollbackTest {
-    private static final RecordCodec<EarlierLineage> LINEAGE_CODEC = new RecordCodec<>(EarlierLineage.class);
-
-    /** The fields that release 0.2.0 keeps when it saves the file. */
-    record EarlierStore(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
-            @Tag(3) boolean isCopy,
-            @Tag(4) boolean isDisputed,
-            @Tag(5) String checkpointId,
-            @Tag(6) long minSequence) {}
-
-    record EarlierLineage(@Tag(1) List<EarlierStore> stores) {}
-
-    private final int formatLevel;
     private final Scenario scenario;
     private final DamageScenario damage;
     private final List<StorageHost> members;
     private final StorageHost correctHost;
 
-    DisputeRollbackTest(int formatLevel) {
-        this.formatLevel = formatLevel;
-        scenario = DamageScenario.createScenario(1, 2, new ScrubSettings(2_000, 1_000), formatLevel);
+    DisputeRollbackTest() {
+        scenario = DamageScenario.createScenario(1, 2, new ScrubSettings(2_000, 1_000), FormatLevels.MIN_RUNNING);
         damage = new DamageScenario(scenario);
         members = scenario.cluster.getGroupHosts(0);
         installThisRelease();
@@ -91,13 +68,7 @@ class DisputeRollbackTest {
     }
 
     private void startEarlierRelease(StorageHost host) {
-        if (formatLevel < ShardDispute.DECISION_FORMAT_LEVEL) {
-            StateFileEditor.updateStateFile(
-                    host.getImage(),
-                    "lineage",
-                    content -> LINEAGE_CODEC.encodeRecord(LINEAGE_CODEC.decodeRecord(content)));
-        }
-        host.setMaxFormatLevel(formatLevel);
+        host.setMaxFormatLevel(FormatLevels.MIN_RUNNING);
         host.startProcess();
     }
 

@@ -2,7 +2,6 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.WorkerLane;
@@ -12,7 +11,6 @@ import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -24,17 +22,8 @@ class FollowerOutageTest {
     private static final int RETRY_COUNT = 64;
 
     @Test
-    void primaryRefusesRetriesOnceTheirRepliesReachTheLimit() {
-        // From the level of expiry on, a primary refuses every write once its followers have been silent for 3 s.
-        checkReplyLimit(FormatLevels.EXPIRY - 1, (_, followers) -> {
-            followers.forEach(Host::killProcess);
-            return () -> followers.forEach(Host::startProcess);
-        });
-    }
-
-    @Test
     void primaryWhoseFollowersAnswerAndCommitNothingRefusesRetriesAtTheLimit() {
-        checkReplyLimit(FormatLevels.MAX_SUPPORTED, (scenario, followers) -> {
+        checkReplyLimit((scenario, followers) -> {
             List<Fault> stalls = followers.stream()
                     .map(follower -> follower.getProcess().stallLane(WorkerLane.LOG))
                     .toList();
@@ -42,13 +31,12 @@ class FollowerOutageTest {
         });
     }
 
-    private static void checkReplyLimit(int formatLevel, BiFunction<Scenario, List<StorageHost>, Fault> outageStarter) {
+    private static void checkReplyLimit(BiFunction<Scenario, List<StorageHost>, Fault> outageStarter) {
         StorageLimits limits = new StorageLimits(3_600_000, TAIL_BYTES, 1 << 20, 1 << 20, 1 << 24, 1 << 26);
         Scenario scenario = new Scenario(
                 1,
                 ClusterSettings.createDefault(1, 2, 1)
-                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
-                cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel)));
+                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits));
         for (int index = 0; index < RETRY_COUNT; index++) {
             scenario.runCall("answered-" + index, "INCR", "count");
         }

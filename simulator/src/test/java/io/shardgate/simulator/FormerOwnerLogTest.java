@@ -7,7 +7,6 @@ import io.shardgate.core.admin.AdminCommand.MoveShard;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -20,19 +19,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups are recovered at once from old disks. Only the log of group 2 has their later writes. */
-@ParameterizedClass
-@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES, FormatLevels.MAX_SUPPORTED})
 class FormerOwnerLogTest extends RecoveryFixture {
-    private final boolean hasUniqueSequences;
 
-    FormerOwnerLogTest(int formatLevel) {
-        super(3, 3, formatLevel);
-        hasUniqueSequences = formatLevel >= FormatLevels.UNIQUE_SEQUENCES;
+    FormerOwnerLogTest() {
+        super(3, 3);
     }
 
     /** After 100 ms, the first writes are only in the logs of the old disks. */
@@ -85,8 +79,8 @@ class FormerOwnerLogTest extends RecoveryFixture {
         String token =
                 recoverFromOldDisk(() -> {}, isAllMetadataLost ? this::rebuildCoordinators : this::deleteAppointments);
 
-        assertThat(scenario.runCommand("GET", key)).hasToString(hasUniqueSequences ? "200" : "100");
-        assertThat(readCounter(token).toString()).contains(hasUniqueSequences ? ", 200]" : "BADTOKEN");
+        assertThat(scenario.runCommand("GET", key)).hasToString("200");
+        assertThat(readCounter(token).toString()).contains(", 200]");
     }
 
     /** The old disk is that of a primary that failed during the move, and its last write never committed. */
@@ -122,14 +116,11 @@ class FormerOwnerLogTest extends RecoveryFixture {
         deleteAppointments();
         members.forEach(Host::startProcess);
         scenario.runForMillis(5_000);
-        if (!hasUniqueSequences) {
-            scenario.checkers.shards().forgetRows(0, 2);
-        }
 
         runRecovery(new RecoverGroup(0));
 
-        assertThat(scenario.runCommand("GET", key)).hasToString(hasUniqueSequences ? "200" : "100");
-        assertThat(scenario.runCommand("GET", replacedKey).isNull()).isEqualTo(hasUniqueSequences);
+        assertThat(scenario.runCommand("GET", key)).hasToString("200");
+        assertThat(scenario.runCommand("GET", replacedKey).isNull()).isTrue();
     }
 
     /** Only the old disk's log has the first write, and only the former owner's log the second, whose token is returned. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -16,20 +15,15 @@ import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens, key versions and watches tell the writes that a forced recovery kept from those that it lost. */
-@ParameterizedClass
-@ValueSource(ints = {FormatLevels.RESTART_SKIPS, FormatLevels.UNIQUE_SEQUENCES, FormatLevels.MAX_SUPPORTED})
 class LostHistoryTest extends RecoveryFixture {
-    private final boolean hasUniqueSequences;
 
-    LostHistoryTest(int formatLevel) {
-        super(2, 2, formatLevel);
-        hasUniqueSequences = formatLevel >= FormatLevels.UNIQUE_SEQUENCES;
+    LostHistoryTest() {
+        super(2, 2);
     }
 
     @ParameterizedTest
@@ -102,13 +96,8 @@ class LostHistoryTest extends RecoveryFixture {
     void keptWriteIsReadAndRetriedIfItsRouterIsLostWithTheCoordinatorsAndTwoDisks() {
         String token = recoverAfterLossOfCoordinators(100, scenario.router::killProcess);
 
-        if (hasUniqueSequences) {
-            assertThat(readCounter(token).toString()).endsWith(", 1]");
-        } else {
-            assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
-            scenario.checkers.shards().forgetSequence(0, "increment-0");
-        }
-        assertThat(passesVersionGuard(getSequence(token))).isEqualTo(hasUniqueSequences);
+        assertThat(readCounter(token).toString()).endsWith(", 1]");
+        assertThat(passesVersionGuard(getSequence(token))).isTrue();
         assertThat(readValue(SessionToken.NEW)).isEqualTo("1");
         Reply retry = scenario.runCommand("SESSION", "NEW", "REQID", "increment-0", "INCR", key);
         assertThat(retry.getElement(1).getText()).isEqualTo("1");
@@ -214,7 +203,7 @@ class LostHistoryTest extends RecoveryFixture {
         scenario.awaitFailover(survivor);
         scenario.runForMillis(3_000);
         String lostToken = incrementCounter();
-        assertThat(getSequence(lostToken) > getSequence(keptToken) + 1).isEqualTo(hasUniqueSequences);
+        assertThat(getSequence(lostToken)).isGreaterThan(getSequence(keptToken) + 1);
         if (areAppointmentsLost) {
             deleteAppointments();
         }

@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
@@ -9,17 +8,10 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** One group with the key {@code sword}, whose reads show whether its last write is lost. */
 abstract class LostWriteFixture {
-    final Scenario scenario = new Scenario(
-            1,
-            ClusterSettings.createDefault(1, 2, 1),
-            cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(getMaxFormatLevel())));
+    final Scenario scenario = new Scenario(1, ClusterSettings.createDefault(1, 2, 1));
     final StorageHost primary = scenario.getPrimary(0);
     final StorageHost follower = scenario.getSyncFollower(0);
     final StorageHost otherFollower = scenario.getAsyncFollower(0);
-
-    int getMaxFormatLevel() {
-        return FormatLevels.MAX_SUPPORTED;
-    }
 
     @BeforeEach
     final void writeFirstValue() {

@@ -8,7 +8,6 @@ import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.RecoveryPreview;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -44,12 +43,8 @@ abstract class RecoveryFixture {
     }
 
     RecoveryFixture(ClusterSettings settings, int formatLevel) {
-        this(new Scenario(1, settings, cluster -> {
-            // A cluster starts above level 3 only if no process supports a later level than the coordinators.
-            int nodeLevel = Math.max(formatLevel, FormatLevels.UNIQUE_SEQUENCES);
-            cluster.getHosts().forEach(host -> host.setMaxFormatLevel(nodeLevel));
-            cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(formatLevel));
-        }));
+        this(new Scenario(
+                1, settings, cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel))));
     }
 
     RecoveryFixture(Scenario scenario) {

@@ -3,29 +3,20 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandType;
-import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only from format level 5 does the record of a trade have its original votes. */
-@ParameterizedClass
-@ValueSource(ints = {FormatLevels.TRANSACTIONS, FormatLevels.TRANSACTION_RECEIPTS})
 class RetriedTradeTest extends TradeFixture {
-    RetriedTradeTest(int formatLevel) {
-        super(new Scenario(
-                1,
-                ClusterSettings.createDefault(2, 2, 2),
-                cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel))));
+    RetriedTradeTest() {
+        super(new Scenario(2, 2));
     }
 
     @Test

@@ -33,9 +33,6 @@ abstract class SplitFixture extends RecoveryFixture {
         super(2, 1);
     }
 
-    SplitFixture(int formatLevel) {
-        super(2, 1, formatLevel);
-    }
 
     /** Delivers a deposed coordinator's request for the switch of shard 0 after its successor has pinned that shard. */
     final void pinShardAfterSwitchRequestOfFormerCoordinator() {

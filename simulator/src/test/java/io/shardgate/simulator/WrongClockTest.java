@@ -3,7 +3,6 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
@@ -298,21 +297,17 @@ class WrongClockTest {
                 .isPresent();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void primaryThatReachesNoFollowerExecutesNoExpiredId(boolean hasExpiry) {
-        selectFormatLevel(hasExpiry);
+    @Test
+    void primaryThatReachesNoFollowerExecutesNoExpiredId() {
         assertIncrements(createRequestId(0));
 
-        sendWhileFollowersAreDown(createRequestId(-DAY_MILLIS), hasExpiry);
+        sendWhileFollowersAreDown(createRequestId(-DAY_MILLIS));
 
         assertIncrements(createRequestId(0));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void primaryAndRouterThatStayAheadExpireNoCurrentIdWhileNoFollowerIsReachable(boolean hasExpiry) {
-        selectFormatLevel(hasExpiry);
+    @Test
+    void primaryAndRouterThatStayAheadExpireNoCurrentIdWhileNoFollowerIsReachable() {
         assertIncrements(createRequestId(0));
         setClocks(List.of(scenario.getPrimary(0), scenario.router), DAY_MILLIS);
         restartHosts(List.of(scenario.router));
@@ -320,7 +315,7 @@ class WrongClockTest {
         assertIncrements(createRequestId(0));
         String requestId = createRequestId(0);
 
-        sendWhileFollowersAreDown(requestId, hasExpiry);
+        sendWhileFollowersAreDown(requestId);
 
         assertIncrements(requestId);
     }
@@ -378,21 +373,11 @@ class WrongClockTest {
                 .isTrue();
     }
 
-    private void selectFormatLevel(boolean hasExpiry) {
-        if (!hasExpiry) {
-            scenario = new Scenario(
-                    1,
-                    ClusterSettings.createDefault(1, 2, 1),
-                    cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.EXPIRY - 1)));
-        }
-    }
-
-    /** Only below the format level of expiry does a primary execute a write without a group time. */
-    private void sendWhileFollowersAreDown(String requestId, boolean hasExpiry) {
+    private void sendWhileFollowersAreDown(String requestId) {
         List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
         followers.forEach(Host::killProcess);
         scenario.runForMillis(4_000);
-        assertThat(scenario.runCall(requestId, "INCR", key).getText()).startsWith(hasExpiry ? "TRYAGAIN " : "TIMEOUT ");
+        assertThat(scenario.runCall(requestId, "INCR", key).getText()).startsWith("TRYAGAIN ");
         followers.forEach(Host::startProcess);
         scenario.runForMillis(5_000);
         scenario.cluster.waitUntilHealthy();

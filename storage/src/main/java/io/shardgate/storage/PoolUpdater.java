@@ -1,6 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.PoolNotice;
 import io.shardgate.core.topology.PoolCatalog;
@@ -47,9 +46,6 @@ final class PoolUpdater {
         }
         LOGGER.info("Logging {}", notice.pools());
         appendedNotice = notice;
-        if (notice.pools().pools().stream().anyMatch(pool -> pool.initialSequence() != 0)) {
-            primary.raiseFormatLevel(FormatLevels.RESTART_SKIPS);
-        }
         primary.appendControlEntry(new ControlEntry.PoolChange(notice.pools()));
     }
 

@@ -128,7 +128,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.heartbeats = new HeartbeatSchedule(context);
         this.scrubber = new Scrubber(context, data, repairs);
         this.logRotation = new LogRotation(context, data);
-        this.savedClockHistory = new SavedClockHistory(context, data.state());
+        this.savedClockHistory = new SavedClockHistory(context);
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);

@@ -1,6 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.runtime.ByteSizes;
 import io.shardgate.core.runtime.Peer;
@@ -20,7 +19,7 @@ record SplitResponder(NodeContext context, MemberData data, RoleManager roles) {
     void handleRequest(Peer coordinator, ControlMessage.SplitRequest request) {
         GroupState state = data.state();
         ShardState shard = state.findShard(request.route().shardId());
-        if (shard == null || !shard.canSplit(request.route()) || state.getFormatLevel() < FormatLevels.SHARD_SPLITS) {
+        if (shard == null || !shard.canSplit(request.route())) {
             return;
         }
         // The shard may still refer to a store that is closed for its replacement.

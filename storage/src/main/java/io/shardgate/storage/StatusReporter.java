@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a node's state to the coordinator and in gauges, and a follower's read load to its primary. */
 final class StatusReporter {
-    /** A coordinator of an earlier release would take partial shard reports for complete ones. */
-    private static final int PARTIAL_REPORT_FORMAT_LEVEL = 4;
 
     private final NodeContext context;
     private final MemberData data;
@@ -89,12 +87,9 @@ final class StatusReporter {
             List<Integer> peerSilenceMillis) {
         LocalMember member = data.member();
         Role role = roles.getRole();
-        long shardBaseIndex = shardBase != null
-                        && shardBase.term() == member.getTerm()
-                        && data.state().getFormatLevel() >= PARTIAL_REPORT_FORMAT_LEVEL
-                        && includesShards
-                ? shardBase.index()
-                : 0;
+        long shardBaseIndex =
+                shardBase != null && shardBase.term() == member.getTerm() && includesShards ? shardBase.index() : 0;
+
         return new Heartbeat(
                 member.getNodeId(),
                 context.settings().address(),

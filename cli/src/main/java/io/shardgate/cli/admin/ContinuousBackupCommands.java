@@ -12,7 +12,6 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.BackupStatus;
 import io.shardgate.core.admin.ClusterStatus;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.transport.Deadline;
 import java.io.IOException;
@@ -73,7 +72,6 @@ final class ContinuousBackupCommands {
         @Override
         public void run() {
             try (AdminSession session = admin.openSession()) {
-                requireFormatLevel(session, FormatLevels.BACKUP);
                 session.executeCommand(createCommand(fetchStatus(session).settings()), AdminResult.Done.class);
                 BackupStatus status = waitForRestorePoint(session);
                 ProgressLine.TERMINAL.eraseLine();
@@ -127,7 +125,6 @@ final class ContinuousBackupCommands {
         @Override
         public void run() {
             try (AdminSession session = admin.openSession()) {
-                requireFormatLevel(session, FormatLevels.BACKUP);
                 admin.printSummary(session.executeCommand(new AdminCommand.StopBackup(), AdminResult.Done.class)
                         .summary());
             }
@@ -142,7 +139,6 @@ final class ContinuousBackupCommands {
         @Override
         public void run() {
             try (AdminSession session = admin.openSession()) {
-                requireFormatLevel(session, FormatLevels.BACKUP);
                 printStatus(admin, fetchStatus(session));
             }
         }
@@ -164,7 +160,6 @@ final class ContinuousBackupCommands {
             long clusterId;
             long expectedMillis;
             try (AdminSession session = admin.openSession()) {
-                requireFormatLevel(session, FormatLevels.BACKUP);
                 clusterId = session.getStatus().clusterId();
                 expectedMillis = fetchStatus(session).latestRestoreMillis();
             }

@@ -6,7 +6,6 @@ import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Table;
 import io.shardgate.cli.transfer.KeyJson;
-import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
 import io.shardgate.core.codec.FormatLevels;
@@ -32,16 +31,6 @@ record TradeReport(TransactionCheck check, String problem) {
     /** A failure becomes the report's problem, because the recovery before it has succeeded. */
     static TradeReport checkTrades(AdminOptions admin) {
         try (AdminSession session = admin.openSession()) {
-            int formatLevel = session.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
-                    .status()
-                    .formatLevel();
-            if (formatLevel < FormatLevels.TRANSACTION_RECEIPTS) {
-                return new TradeReport(
-                        NO_CHECK,
-                        formatLevel < FormatLevels.TRANSACTIONS
-                                ? ""
-                                : "formatLevel=" + formatLevel + " keeps no receipts of trades");
-            }
             TransactionCheck check = TransactionCheck.checkAllShards(
                     command -> session.executeCommand(command, AdminResult.LostParts.class));
             return new TradeReport(

@@ -152,10 +152,8 @@ public final class AdminSession implements AutoCloseable {
 
     /** A coordinator of an earlier release drops a command that it does not know, but answers a request for the status. */
     private boolean mayCoordinatorLackCommand(AdminCommand unansweredCommand) {
-        int requiredLevel = unansweredCommand instanceof AdminCommand.ResolveShard
-                        || unansweredCommand instanceof AdminCommand.RestoreCluster
-                ? FormatLevels.EXPLICIT_REPAIRS
-                : unansweredCommand.getClass().getAnnotation(Tag.class).level();
+        int requiredLevel =
+                unansweredCommand.getClass().getAnnotation(Tag.class).level();
         try {
             return requiredLevel > FormatLevels.MIN_RUNNING
                     && client.sendRequest(ElectedCoordinatorClient.createRequest(new AdminCommand.GetStatus()))

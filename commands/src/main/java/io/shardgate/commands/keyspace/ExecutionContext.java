@@ -15,7 +15,7 @@ public record ExecutionContext(long timeMillis, long deadlineBaseMillis, long ra
         this(timeMillis, timeMillis, randomSeed);
     }
 
-    /** Returns false on a follower, and below the format level of expiry. */
+    /** Returns false on a follower. */
     public boolean hasTime() {
         return deadlineBaseMillis != 0;
     }

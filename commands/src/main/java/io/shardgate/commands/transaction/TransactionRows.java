@@ -40,17 +40,17 @@ public final class TransactionRows {
         return key.length == MARKER_KEY.length;
     }
 
-    public static boolean hasCurrentMarker(RowBuffer rows, boolean usesReceipts) {
+    public static boolean hasCurrentMarker(RowBuffer rows) {
         ByteBuffer marker = rows.findRecord(MARKER_KEY);
-        return marker != null && (marker.hasRemaining() || !usesReceipts);
+        return marker != null && marker.hasRemaining();
     }
 
     /** A write that is logged later than it was executed keeps its earlier sequence here, at which the shard had receipts too. */
-    public static void saveMarker(RowBuffer rows, boolean usesReceipts) {
+    public static void saveMarker(RowBuffer rows) {
         byte[] marker = rows.copyRow(MARKER_KEY);
         if (marker == null) {
-            marker = usesReceipts ? encodeMarker(0, 0) : new byte[0];
-        } else if (marker.length == 0 && usesReceipts) {
+            marker = encodeMarker(0, 0);
+        } else if (marker.length == 0) {
             marker = encodeMarker(0, rows.getSequence() + 1);
         }
         rows.putRow(MARKER_KEY, marker);

@@ -19,7 +19,6 @@ import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.MoveStatus.Initiator;
-import io.shardgate.core.codec.FormatLevels;
 
 /** The subcommands of {@code balancer}. */
 public final class BalancerCommands {
@@ -41,10 +40,6 @@ public final class BalancerCommands {
     }
 
     AdminResult setAutomaticSplits(boolean isEnabled) throws AdminCommandException {
-        if (isEnabled && !tracker.splits.isSupported()) {
-            throw new AdminCommandException(
-                    "splits need formatLevel=" + FormatLevels.SHARD_SPLITS + "; run 'cluster upgrade' first");
-        }
         state.saveCluster(state.getRecord().withAutomaticSplits(isEnabled));
         return getBalancer();
     }

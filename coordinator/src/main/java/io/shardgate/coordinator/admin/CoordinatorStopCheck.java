@@ -5,7 +5,6 @@ import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.admin.ProcessStatus;
-import io.shardgate.core.message.RelayMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,16 +83,15 @@ public final class CoordinatorStopCheck {
         return isConfirmed && isLinked;
     }
 
-    /** Returns whether one of {@code nodeIds} has links to enough others to lead them. One of release 0.3.0 counts as linked. */
+    /** Returns whether one of {@code nodeIds} has links to enough others to lead them. */
     private boolean hasLinkedQuorum(List<String> nodeIds) {
-        List<String> pingingIds = registry.listCandidates().stream()
-                .filter(candidate -> candidate.maxFormatLevel() >= RelayMessage.FORMAT_LEVEL)
+        List<String> candidateIds = registry.listCandidates().stream()
                 .map(ElectionCandidate::nodeId)
                 .toList();
         return nodeIds.stream()
                 .anyMatch(leaderId -> nodeIds.stream()
                                 .filter(id -> id.equals(leaderId)
-                                        || !pingingIds.containsAll(List.of(id, leaderId))
+                                        || !candidateIds.containsAll(List.of(id, leaderId))
                                         || mesh.areLinked(id, leaderId))
                                 .count()
                         >= context.quorumSize);

@@ -36,9 +36,9 @@ public record DisputeCommands(ClusterState state) {
             return awaitResolution(primary, dispute, resolution);
         } else if (!isDisputed(group, shardId)) {
             throw new AdminCommandException("shardId=" + shardId + " is not disputed");
-        } else if (dispute == null || primary.getHeartbeat().formatLevel() < ShardDispute.DECISION_FORMAT_LEVEL) {
-            throw new AdminCommandException("a decision needs formatLevel=" + ShardDispute.DECISION_FORMAT_LEVEL
-                    + "; run 'cluster upgrade' first");
+        } else if (dispute == null) {
+            throw new AdminCommandException(
+                    "the primary has not reported the dispute of shardId=" + shardId + "; repeat the command");
         }
         Node keptNode = requireRunningMember(group, command.keptNodeId());
         StoreContent content =

@@ -54,9 +54,8 @@ public final class FormatLevelManager {
         this.candidates = candidates;
         this.level = storedLevel;
         this.durableLevel = storedLevel;
-        int minLevel = Math.min(FormatLevels.MIN_RUNNING, context.getMaxFormatLevel());
-        if (storedLevel < minLevel) {
-            raiseLevel(minLevel, "restored disks would otherwise reuse sequences");
+        if (storedLevel < FormatLevels.MIN_RUNNING) {
+            raiseLevel(FormatLevels.MIN_RUNNING, "this release runs at no lower level");
         }
     }
 

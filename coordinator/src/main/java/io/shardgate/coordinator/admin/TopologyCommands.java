@@ -27,7 +27,6 @@ import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.GroupAdded;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.PoolSpecification;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
@@ -254,9 +253,7 @@ public final class TopologyCommands {
                 state,
                 pools,
                 Math.ceilDiv(command.shardCount(), Math.max(1, state.getGroups().size())));
-        state.saveCluster(state.getRecord()
-                .withClusterId(clusterId)
-                .withAutomaticSplits(context.writer.getFormatLevel() >= FormatLevels.SHARD_SPLITS));
+        state.saveCluster(state.getRecord().withClusterId(clusterId).withAutomaticSplits(true));
         state.savePools(PoolsRecord.EMPTY.withCatalog(new PoolCatalog(pools, null)));
         placeShards();
     }

@@ -9,7 +9,6 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
@@ -111,7 +110,7 @@ public final class ArchiveRestore {
         RestoreRecord restore = state.restore.findRecord();
         boolean isRepetition = restore != null && restore.source().isSamePoint(command.source());
         // A lower level would permit the return to a release that misreads the point's rows.
-        int requiredLevel = Math.max(FormatLevels.BACKUP, command.formatLevel());
+        int requiredLevel = command.formatLevel();
         if (restore != null && isRepetition && (!restore.isDownloaded() || restore.requestId() == requestId)) {
             if (restore.requestId() != requestId) {
                 problemFreeMillis = context.getMillis();

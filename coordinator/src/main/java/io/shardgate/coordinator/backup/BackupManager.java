@@ -12,7 +12,6 @@ import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.BackupStatus;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupNotice;
 import io.shardgate.core.message.BackupMessage.BackupReport;
@@ -116,7 +115,7 @@ public final class BackupManager {
             case UploadReply reply when activity != null -> activity.context.handleReply(reply.uploadId(), reply);
             case BackupReport(BackupSettings reported, List<StoreDifference> differences)
             when reported.clusterId() == state.getClusterId() -> {
-                if (reported.version() > settings.version() && context.writer.getFormatLevel() >= FormatLevels.BACKUP) {
+                if (reported.version() > settings.version()) {
                     saveSettings(reported);
                 } else if (!settings.isRunning()) {
                     sender.sendMessage(new BackupNotice(settings, 0));
@@ -129,11 +128,7 @@ public final class BackupManager {
 
     /** Returns a pending result while old or lost metadata may hide a running backup or its options, and asks the members. */
     public Optional<AdminResult> awaitSettings() {
-        if (areSettingsConfirmed
-                || activity != null
-                || !state.isInitialized()
-                || state.restore.isRunning()
-                || context.writer.getFormatLevel() < FormatLevels.BACKUP) {
+        if (areSettingsConfirmed || activity != null || !state.isInitialized() || state.restore.isRunning()) {
             return Optional.empty();
         }
         // The request would end a primary's hold for a restore.
@@ -281,9 +276,6 @@ public final class BackupManager {
     private void checkStart(AdminCommand.StartBackup command) throws AdminCommandException {
         if (!state.isInitialized()) {
             throw new AdminCommandException("the cluster is not initialized");
-        } else if (context.writer.getFormatLevel() < FormatLevels.BACKUP) {
-            throw new AdminCommandException(
-                    "a backup needs formatLevel=" + FormatLevels.BACKUP + "; run 'cluster upgrade' first");
         } else if (settings.isRunning() && !settings.url().equals(command.url())) {
             throw new AdminCommandException(
                     "a backup to url=" + settings.url() + " is running; run 'backup stop' first");

@@ -31,10 +31,8 @@ public final class OutageReporter {
         this.state = state;
     }
 
-    public void addRouter(Peer router, int maxFormatLevel) {
-        if (maxFormatLevel >= OutageNotice.FORMAT_LEVEL) {
-            routers.add(router);
-        }
+    public void addRouter(Peer router) {
+        routers.add(router);
     }
 
     public void handleDisconnect(Peer peer) {

@@ -201,7 +201,7 @@ final class FenceAttempt {
         LogPosition logEnd =
                 forced == null ? new LogPosition(appointee.lastTerm(), appointee.lastIndex()) : forced.keptEnd();
         state.appointments.recordAppointment(group, new Appointment(fence.term(), logEnd, forced != null));
-        String excludedNodeId = forced == null ? chooseExcludedNodeId(appointee) : "";
+        String excludedNodeId = forced == null ? chooseExcludedNodeId() : "";
         InitialExclusion exclusion = excludedNodeId.isEmpty()
                 ? null
                 : new InitialExclusion(fence.membership().findPosition(excludedNodeId), logEnd);
@@ -220,7 +220,7 @@ final class FenceAttempt {
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
-        group.recordMemberReleases();
+        group.recordBlankFollowerExclusion();
         group.completeLogs.markComplete(group.getNode(appointeeId).getHeartbeat());
         group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation(), exclusion));
         awaitMetadata();
@@ -235,19 +235,13 @@ final class FenceAttempt {
     }
 
     private long computeRestartSequence(FenceReply appointee) {
-        return SequenceSkipRule.isSkipRequired(group, appointee, replies.values(), context.writer.getFormatLevel())
+        return SequenceSkipRule.isSkipRequired(group, appointee, replies.values())
                 ? ClockSequences.computeClockSequence(context.getWallClockMillis())
                 : 0;
     }
 
     /** Returns a blank member, or else one that is excluded already and has not replied, or else an empty string. */
-    private String chooseExcludedNodeId(FenceReply appointee) {
-        if (!requireNonNull(state.getNodes().get(appointee.nodeId()))
-                .getHeartbeat()
-                .excludesBlankFollowers()) {
-            // An earlier release would ignore the exclusion, and commit with that member.
-            return "";
-        }
+    private String chooseExcludedNodeId() {
         List<String> memberIds = group.listMemberIds();
         Stream<String> absentIds = replies.values().stream()
                 .map(reply -> AppointmentRule.findExcludedPosition(reply, group))

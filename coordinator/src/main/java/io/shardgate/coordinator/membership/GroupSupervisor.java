@@ -133,7 +133,7 @@ public final class GroupSupervisor {
         group.completeLogs.handleHeartbeat(previous, node.getHeartbeat());
         if (node.equals(group.findServingPrimary())) {
             commits.recordCommit(node.getHeartbeat().commitIndex(), context.getMillis());
-            group.recordMemberReleases();
+            group.recordBlankFollowerExclusion();
             group.raiseCommitFloor(
                     new LogPosition(
                             node.getHeartbeat().term(), node.getHeartbeat().commitIndex()),

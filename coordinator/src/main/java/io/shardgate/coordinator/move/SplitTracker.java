@@ -7,7 +7,6 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.SlotRange;
@@ -61,10 +60,6 @@ public final class SplitTracker {
         this.conflicts = conflicts;
     }
 
-    public boolean isSupported() {
-        return context.writer.getFormatLevel() >= FormatLevels.SHARD_SPLITS;
-    }
-
     public boolean isSplitting(Shard shard) {
         Attempt attempt = lastAttemptsByGroupId.get(shard.getRoute().groupId());
         return attempt != null && attempt.isRunning && attempt.route.equals(shard.getRoute());
@@ -73,9 +68,7 @@ public final class SplitTracker {
     /** Returns why {@code shard} cannot be split, or an empty string. */
     public String findRefusal(Shard shard) {
         SlotRange slots = state.createPoolTable().getSlots(shard.id);
-        if (!isSupported()) {
-            return "that needs formatLevel=" + FormatLevels.SHARD_SPLITS + "; run 'cluster upgrade' first";
-        } else if (slots.getSlotCount() < 2) {
+        if (slots.getSlotCount() < 2) {
             return "it has only one slot, " + slots.firstSlot();
         } else if (!shard.getMoves().isEmpty()) {
             return "it is moving, as moveId="
@@ -161,7 +154,7 @@ public final class SplitTracker {
 
     /** Returns whether the switch may be requested. */
     private boolean storeSwitch(Attempt attempt, long term) {
-        if (attempt.requestId != 0 || context.writer.getFormatLevel() < FormatLevels.SPLIT_SWITCHES) {
+        if (attempt.requestId != 0) {
             return true;
         } else if (attempt.switchTerm != term) {
             state.splitSwitches.addSwitch(new SplitSwitchRecord(attempt.route, term));

@@ -12,8 +12,6 @@ import java.util.Set;
  * asks the primary once, so that a later forced recovery can prove the log of any old disk.
  */
 public final class AppointmentRepair {
-    /** The first level whose releases answer the request. */
-    private static final int MIN_FORMAT_LEVEL = 4;
 
     private final ClusterState state;
     private final Set<Group> checkedGroups = new HashSet<>();
@@ -23,9 +21,7 @@ public final class AppointmentRepair {
     }
 
     public void handlePrimaryHeartbeat(Group group, Node primary) {
-        if (!checkedGroups.contains(group)
-                && group.isHealthy()
-                && primary.getHeartbeat().maxFormatLevel() >= MIN_FORMAT_LEVEL) {
+        if (!checkedGroups.contains(group) && group.isHealthy()) {
             if (state.appointments.hasGap(group)) {
                 primary.sendMessage(new RecoveryMessage.TermHistoryRequest());
             } else {

@@ -5,7 +5,6 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.RecoveryRecords;
 import io.shardgate.coordinator.state.ReportedHealth;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ReceiptMessage.ReceiptExpiry;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,9 +40,6 @@ public final class ReceiptRetention {
     }
 
     public void handleTick() {
-        if (context.writer.getFormatLevel() < FormatLevels.TRANSACTION_RECEIPTS) {
-            return;
-        }
         long nowMillis = context.getMillis();
         for (Group group : state.getGroups().values()) {
             if (isCurrent(group)) {

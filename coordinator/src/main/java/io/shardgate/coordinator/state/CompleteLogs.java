@@ -1,8 +1,6 @@
 package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.GroupRecord.CompleteLog;
-import io.shardgate.coordinator.metadata.MetadataWriter;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.LogPosition;
@@ -18,12 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CompleteLogs {
     private final Group group;
-    private final MetadataWriter writer;
     private final long metadataEpoch;
 
-    CompleteLogs(Group group, MetadataWriter writer, long metadataEpoch) {
+    CompleteLogs(Group group, long metadataEpoch) {
         this.group = group;
-        this.writer = writer;
         this.metadataEpoch = metadataEpoch;
     }
 
@@ -90,8 +86,7 @@ public final class CompleteLogs {
     /** A process on an old disk replaces the record that it retains before it acknowledges an entry, so no later one can use the proof wrongly. */
     private boolean holdsRecord(Heartbeat heartbeat, CompleteLog proof) {
         return heartbeat.continuityId() == proof.continuityId()
-                || (heartbeat.retainedContinuityId() == proof.continuityId()
-                        && writer.getFormatLevel() >= FormatLevels.RETAINED_CONTINUITY);
+                || heartbeat.retainedContinuityId() == proof.continuityId();
     }
 
     private boolean isListed(Heartbeat heartbeat) {

@@ -56,7 +56,7 @@ public final class Group {
         this.nodes = nodes;
         this.hosts = new NodeHosts(nodes);
         this.writer = writer;
-        this.completeLogs = new CompleteLogs(this, writer, metadataEpoch);
+        this.completeLogs = new CompleteLogs(this, metadataEpoch);
         this.confirmation = new GroupConfirmation(this, metadataEpoch, uptimeId);
     }
 
@@ -114,19 +114,13 @@ public final class Group {
         }
     }
 
-    public void recordMemberReleases() {
-        updateRecord(current -> current.withBlankFollowerExclusion(!hasMemberOfEarlierRelease()));
+    public void recordBlankFollowerExclusion() {
+        updateRecord(current -> current.withBlankFollowerExclusion(true));
     }
 
-    /** Returns whether a release that excludes no blank follower runs on a member, or ran in the last appointed term. */
+    /** Returns whether a release that excludes no blank follower ran in the last appointed term. */
     boolean isBeingUpgraded() {
-        return hasMemberOfEarlierRelease() || (stored.appointedTerm() > 0 && !stored.excludesBlankFollowers());
-    }
-
-    private boolean hasMemberOfEarlierRelease() {
-        return !listNodes(node ->
-                        !node.getHeartbeat().isBlank() && !node.getHeartbeat().excludesBlankFollowers())
-                .isEmpty();
+        return stored.appointedTerm() > 0 && !stored.excludesBlankFollowers();
     }
 
     /** The heartbeat lacks the term of the last committed entry, which is at least the floor's if the entry is a later one. */

@@ -1,7 +1,6 @@
 package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import java.util.Collection;
 
@@ -9,15 +8,14 @@ import java.util.Collection;
 public final class SequenceSkipRule {
     private SequenceSkipRule() {}
 
-    public static boolean isSkipRequired(
-            Group group, FenceReply appointee, Collection<FenceReply> replies, int formatLevel) {
+    public static boolean isSkipRequired(Group group, FenceReply appointee, Collection<FenceReply> replies) {
         if (!group.isCreated()) {
             return false;
         } else if (mayLackCommits(group, replies)) {
             // Such a forced recovery skips a range in every shard by itself.
-            return formatLevel >= FormatLevels.RESTART_SKIPS && !group.isRecovering();
+            return !group.isRecovering();
         }
-        return formatLevel >= FormatLevels.UNIQUE_SEQUENCES && !hasWholeLastTerm(group.getRecord(), appointee, replies);
+        return !hasWholeLastTerm(group.getRecord(), appointee, replies);
     }
 
     /** Returns whether the last term's primary runs, and has yet to send the reply that can make a skip unnecessary. */

@@ -5,34 +5,23 @@ package io.shardgate.core.codec;
  * connect if their ranges overlap.
  */
 public final class FormatLevels {
-    /** The oldest level whose data this build can read and write. Format 1 is only read by the migration. */
+    /** The oldest level whose data this build reads. Format 1 is only read by the migration. */
     public static final int MIN_SUPPORTED = 2;
 
     /** The oldest level at which this build runs a cluster. An election raises a lower one, and every peer must support it. */
-    public static final int MIN_RUNNING = 3;
+    public static final int MIN_RUNNING = 5;
 
     /** The newest level that this build can read and write. */
     public static final int MAX_SUPPORTED = 6;
 
-    /** The first level at which restarted groups and added pools skip the sequences that a restore may have undone. */
-    public static final int RESTART_SKIPS = 3;
     /** The first level at which a store may hold a large request record in parts. */
     public static final int SPLIT_REQUEST_RECORDS = 3;
-
-    /** The first level at which a key may have a deadline, and a hash tag may be erased. */
-    public static final int EXPIRY = 4;
-
-    /** The first level with the continuous backup, and with restores from its archive. */
-    public static final int BACKUP = 4;
 
     /** The first level at which a storage node stores each state file twice. An earlier release would update only one copy. */
     public static final int DUPLICATE_STATE_FILES = 4;
 
     /** The first level at which a restarted coordinator relies on its continuity record. An earlier release would not update it. */
     public static final int COORDINATOR_CONTINUITY = 4;
-
-    /** The first level at which the proof of a complete log outlasts a start on an old disk. An earlier release would apply it to that disk. */
-    public static final int RETAINED_CONTINUITY = 5;
 
     /** The first level at which a metadata write waits for a majority of the coordinators. An earlier release would tell none. */
     public static final int WRITE_WITNESSES = 5;
@@ -43,29 +32,14 @@ public final class FormatLevels {
     /** The first level at which a target skips the sequences of the writes that may follow a handoff, and that it has not received. */
     public static final int UNIQUE_HANDOFF_SEQUENCES = 5;
 
-    /** The first level at which the range of a forced recovery names its cluster. An earlier release would drop that field. */
-    public static final int RECOVERY_CLUSTER_IDS = 5;
-
-    /** The first level with key locks, intents and decisions. */
-    public static final int TRANSACTIONS = 4;
-
     /** The first level at which a shard may be split. */
     public static final int SHARD_SPLITS = 4;
-
-    /** The first level whose coordinators know the commands {@code shard resolve} and {@code cluster restore}. */
-    public static final int EXPLICIT_REPAIRS = 4;
 
     /** The first level at which the balancer stores a split before it requests the switch. */
     public static final int SPLIT_SWITCHES = 5;
 
-    /** The first level at which the log entry of a write has its time. */
-    public static final int WRITE_TIMES = 5;
-
     /** The first level at which each side of a committed transaction keeps a receipt. */
     public static final int TRANSACTION_RECEIPTS = 5;
-
-    /** The first level at which a storage node stores the history of its group's clocks. */
-    public static final int CLOCK_HISTORY = 5;
 
     /** The first level at which a write to a large hash stores only its own fields. */
     public static final int INCREMENTAL_HASH_WRITES = 6;

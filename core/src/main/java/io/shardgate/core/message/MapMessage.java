@@ -118,12 +118,10 @@ public sealed interface MapMessage extends Message {
     }
 
     /**
-     * The shards that need an operator, or have not served for {@link #MIN_OUTAGE_MILLIS}. The coordinator repeats it while there are any, and sends it
-     * only to routers that support {@link #FORMAT_LEVEL}.
+     * The shards that need an operator, or have not served for {@link #MIN_OUTAGE_MILLIS}. The coordinator repeats it while there are any.
      */
     @Tag(410)
     record OutageNotice(@Tag(1) long clusterId, @Tag(2) List<Integer> shardIds) implements MapMessage {
-        public static final int FORMAT_LEVEL = 4;
         public static final long MIN_OUTAGE_MILLIS = 15_000;
         public static final long INTERVAL_MILLIS = 500;
     }

@@ -7,15 +7,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Messages by which a router or storage node reaches the elected coordinator through another coordinator, its relay. Release 0.3.0 drops
- * them, so the process, the relay and the elected coordinator all need a later release.
+ * Messages by which a router or storage node reaches the elected coordinator through another coordinator, its relay.
  */
 public sealed interface RelayMessage extends Message {
     /** The connection ID between a process and its relay. The relay gives that connection another ID towards the elected coordinator. */
     long OWN_CONNECTION_ID = 0;
-
-    /** The lowest {@code maxFormatLevel} of a process that knows these messages. */
-    int FORMAT_LEVEL = 5;
 
     /** From a process to every coordinator. The elected one answers it, and the others forward it to that one. */
     @Tag(800)

@@ -31,13 +31,8 @@ public final class CommitCommands {
     /** Replaces {@link #NO_INTENT} if a forced recovery may have lost the intent. */
     public static final int POSSIBLY_LOST = -1;
 
-    public static final String UPGRADE_ERROR =
-            "ERR a TXN that writes several slots needs format level 4; upgrade every process, then run 'shardgate cluster upgrade'";
-
     private static final String RETRY_PREFIX = "TXNRETRY ";
     private static final byte[] RETRY_REPLY_PREFIX = ("-" + RETRY_PREFIX).getBytes(US_ASCII);
-    private static final byte[] RESOLVE_ARITY_ERROR =
-            RespWriter.encodeError(Arguments.formatArityError(CommandType.TXNRESOLVE.getLowerCaseName()));
 
     /**
      * One attempt of a transaction.
@@ -95,16 +90,12 @@ public final class CommitCommands {
         return createCommand(CommandType.TXNRESOLVE, List.of(key, attemptId, Arguments.formatInteger(prepareSequence)));
     }
 
-    /** Like the other method. The receipt keeps {@code decision}, which a node of 0.3.0 refuses with an {@linkplain #isResolveArityError error}. */
+    /** Like the other method. The receipt keeps {@code decision}. */
     public static DataCommand createResolve(
             byte[] key, byte[] attemptId, long prepareSequence, CommitDecision decision) {
         return createCommand(
                 CommandType.TXNRESOLVE,
                 List.of(key, attemptId, Arguments.formatInteger(prepareSequence), decision.encodeValue()));
-    }
-
-    public static boolean isResolveArityError(byte[] reply) {
-        return Arrays.equals(reply, RESOLVE_ARITY_ERROR);
     }
 
     /** A read, whose reply is a null or a bulk string with the {@link StoredVote}s in the record of {@code requestId}. */

@@ -11,7 +11,6 @@ import io.shardgate.protocol.command.RandomFieldOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
-import io.shardgate.router.dispatch.UpgradeErrors;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends consecutive commands of one connection that wait on the same slot in one round trip. */
 final class CommandBatcher {
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
-    private static final Set<ErrorCode> UNBATCH_CODES = EnumSet.of(
-            ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED, ErrorCode.UPGRADE_UNFINISHED);
+    private static final Set<ErrorCode> UNBATCH_CODES =
+            EnumSet.of(ErrorCode.TOO_LARGE, ErrorCode.UNBATCH, ErrorCode.REQUEST_ID_EXPIRED);
 
     private static final int MAX_BATCHED_STEP_COUNT = 64;
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
@@ -123,7 +122,7 @@ final class CommandBatcher {
         }
         for (int i = 0; i < batch.size(); i++) {
             PendingCommand pending = batch.get(i);
-            byte[] reply = UpgradeErrors.convertReply(Objects.requireNonNull(pending.batchableCommand), replies.get(i));
+            byte[] reply = replies.get(i);
             SessionOptions session = pending.session;
             byte[] prefix = session == null || reply[0] == '-'
                     ? null

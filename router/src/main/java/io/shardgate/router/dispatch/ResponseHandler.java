@@ -63,15 +63,6 @@ public final class ResponseHandler {
                 return;
             }
         }
-        boolean isParseError = UpgradeErrors.isParseError(request.shardRequest.command(), reply.reply());
-        if (isParseError && (request.isOutcomeUnknown || reply.callId() != request.lastCallId)) {
-            // An upgraded primary may apply another send, whose stored reply this node cannot look up.
-            request.delayReason = "the upgrade is unfinished, and the primary has an earlier release";
-            if (reply.callId() == request.lastCallId) {
-                dispatcher.completeRequest(request, RequestErrors.createRefusedResendError(request), nowNanos);
-            }
-            return;
-        }
         long sendNanos = reply.callId() == request.lastCallId ? request.sendNanos : request.startNanos;
         node.recordLatency(request.isWrite, nowNanos - sendNanos, true, nowNanos);
         if (request.delayLimit != null) {
@@ -106,7 +97,7 @@ public final class ResponseHandler {
                     request,
                     new CallResult(
                             status,
-                            isParseError ? UpgradeErrors.ERROR : reply.reply(),
+                            reply.reply(),
                             reply.sequence(),
                             reply.transactionSequence(),
                             request.entryShardId,

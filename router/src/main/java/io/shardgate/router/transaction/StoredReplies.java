@@ -15,7 +15,6 @@ import io.shardgate.protocol.command.StoredVote;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.ShardRequest;
-import io.shardgate.router.dispatch.UpgradeErrors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -75,9 +74,7 @@ final class StoredReplies {
         if (Arrays.equals(votesRead.reply(), RespValues.NULL)) {
             return result;
         }
-        return votesRead.isError() && !UpgradeErrors.isUpgradeError(votesRead.reply())
-                ? votesRead
-                : addAllShards(result).withSummary(SessionSummaries.UNKNOWN_SHARDS);
+        return votesRead.isError() ? votesRead : addAllShards(result).withSummary(SessionSummaries.UNKNOWN_SHARDS);
     }
 
     /** A library of release 0.3.0 ignores the summary. In a larger cluster, these entries would evict those of the session's own writes. */

@@ -93,13 +93,7 @@ final class TransactionResolver {
             Consumer<CallResult> callback) {
         submitCommand(
                 CommitCommands.createResolve(participant.key(), attemptId, participant.prepareSequence(), decision),
-                result -> {
-                    if (CommitCommands.isResolveArityError(result.reply())) {
-                        resolveIntent(participant.key(), attemptId, participant.prepareSequence(), callback);
-                    } else {
-                        callback.accept(result);
-                    }
-                });
+                callback);
     }
 
     /** Asks the home for the outcome, which aborts an undecided attempt, and applies it. */

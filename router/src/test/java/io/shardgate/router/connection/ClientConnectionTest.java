@@ -6,7 +6,6 @@ import static io.shardgate.router.RouterFixture.COORDINATORS;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.protocol.FoldedSequences;
@@ -157,44 +156,6 @@ class ClientConnectionTest {
         fixture.sendReply(requests.get(0), ":1\r\n", 1);
         assertThat(client.takeOutput()).matches("-BADTOKEN .*\r\n");
         assertThat(client.connection.getBufferedBytes()).isZero();
-    }
-
-    @Test
-    void newCommandOnANodeOfAnEarlierReleaseFailsNoOtherCommandOfItsBatch() {
-        String parseError = "-ERR unknown command 'STRLEN', with args beginning with: 'b' \r\n";
-        client.sendCommands("GET b", "STRLEN b", "GET b");
-        fixture.sendReply(fixture.takeOnlyRequest(), "$1\r\n1\r\n", 1);
-        var batch = fixture.takeOnlyRequest();
-        assertThat(formatCommand(batch)).isEqualTo("SHARDEXEC 2 STRLEN b 2 GET b");
-        fixture.sendReply(batch, parseError, 1);
-        fixture.sendReply(fixture.takeOnlyRequest(), parseError, 1);
-        fixture.sendReply(fixture.takeOnlyRequest(), "$1\r\n1\r\n", 1);
-
-        assertThat(client.takeOutput()).matches("\\$1\r\n1\r\n-ERR the upgrade is unfinished.*\r\n\\$1\r\n1\r\n");
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            quoteCharacter = '"',
-            value = {
-                "DBSIZE | ERR unknown command 'SHARDCOUNT', with args beginning with: ",
-                "SET b 1 EX 5 | ERR syntax error: keys do not expire, so SET has no option EX",
-                "TXN 2 TTL b | ERR TXN step 0: 'TTL' is not a data command or a guard"
-            })
-    void parseErrorOfANodeNamesTheUpgrade(String command, String parseError) {
-        client.sendCommands(command);
-        fixture.takeRequests().forEach(request -> fixture.sendReply(request, "-" + parseError + "\r\n", 1));
-        assertThat(client.takeOutput()).matches("-ERR the upgrade is unfinished.*\r\n");
-    }
-
-    @Test
-    void parseErrorAfterASendWithAnUnknownOutcomeIsNoRefusal() {
-        client.sendCommands("GETDEL b");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.OUTCOME_UNKNOWN);
-        fixture.environment.advanceMillis(100);
-        fixture.sendReply(fixture.takeOnlyRequest(), "-ERR unknown command 'GETDEL'\r\n", 1);
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*the upgrade is unfinished.*\r\n");
     }
 
     @Test

@@ -95,7 +95,7 @@ class LateHomePartTest {
                 new ShardChain(1, 0, participantSequence, List.of(), null, 0));
         archive.writePoint(
                 new PointName(number, number, kind),
-                new RestorePoint(1, FormatLevels.BACKUP, List.of(), chains, List.of(), 0));
+                new RestorePoint(1, FormatLevels.MIN_RUNNING, List.of(), chains, List.of(), 0));
     }
 
     private final class ShardRecorder implements HistoryReader.Listener {

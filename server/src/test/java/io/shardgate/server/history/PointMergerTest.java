@@ -282,7 +282,7 @@ class PointMergerTest {
         pointCount++;
         archive.writePoint(
                 new PointName(pointCount, pointCount, kind),
-                new RestorePoint(1, FormatLevels.BACKUP, List.of(), chains, List.of(), 0));
+                new RestorePoint(1, FormatLevels.MIN_RUNNING, List.of(), chains, List.of(), 0));
     }
 
     private static byte[] encodeAttemptId(WriteId home) {

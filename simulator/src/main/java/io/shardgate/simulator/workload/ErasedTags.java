@@ -222,7 +222,7 @@ public final class ErasedTags implements FeatureLoad {
                     erasedBeforeNanos = Math.max(erasedBeforeNanos, startNanos);
                     lastErasureEndNanos = scheduler.getNowNanos();
                     openErasureCount--;
-                } else if (players.checkFeatureError(reply) == Player.Outcome.NOT_APPLIED) {
+                } else if (Commands.checkError(reply) == Player.Outcome.NOT_APPLIED) {
                     openErasureCount--;
                 }
             });
@@ -271,7 +271,7 @@ public final class ErasedTags implements FeatureLoad {
             if (reply.hasErrorPrefix("REQIDEXPIRED")) {
                 checkInvariant(mayHaveLostReply(request), "RequestIdRetention", request, reply);
             } else {
-                players.checkFeatureError(reply);
+                Commands.checkError(reply);
             }
         }
 

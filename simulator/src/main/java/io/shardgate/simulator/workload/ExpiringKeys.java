@@ -78,7 +78,7 @@ public final class ExpiringKeys implements FeatureLoad {
         RouterConnection.sendSingleCommand(
                 random.chooseElement(cluster.getRouters()), List.of(command.split(" ", -1)), reply -> {
                     if (reply.isError() && !reply.hasErrorPrefix("BADTOKEN")) {
-                        players.checkFeatureError(reply);
+                        Commands.checkError(reply);
                     }
                     callback.accept(reply);
                 });

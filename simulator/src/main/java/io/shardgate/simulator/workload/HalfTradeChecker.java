@@ -30,10 +30,6 @@ final class HalfTradeChecker implements NetworkObserver {
     private final SimulatedCluster cluster;
     private final TradeLedger ledger;
     private final Map<String, Trade> tradesByAttemptId = new HashMap<>();
-    private final Set<Integer> groupIdsWithReceipts = new HashSet<>();
-
-    /** Some group was below the format level of the receipts when one of their attempts began. */
-    private final Set<Trade> tradesBeforeReceipts = new HashSet<>();
 
     HalfTradeChecker(SimulatedCluster cluster, TradeLedger ledger) {
         this.cluster = cluster;
@@ -42,13 +38,7 @@ final class HalfTradeChecker implements NetworkObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (envelope.message() instanceof Heartbeat heartbeat && heartbeat.isServing()) {
-            if (heartbeat.formatLevel() >= FormatLevels.TRANSACTION_RECEIPTS) {
-                groupIdsWithReceipts.add(heartbeat.groupId());
-            } else {
-                groupIdsWithReceipts.remove(heartbeat.groupId());
-            }
-        } else if (envelope.message() instanceof DataRequest request
+        if (envelope.message() instanceof DataRequest request
                 && CommandTable.findType(request.arguments()[0]) == CommandType.TXNPREPARE) {
             List<String> arguments = Stream.of(request.arguments())
                     .map(bytes -> new String(bytes, US_ASCII))
@@ -57,9 +47,6 @@ final class HalfTradeChecker implements NetworkObserver {
             if (index > 0 && arguments.get(index + 1).endsWith(Trade.WALLET_SUFFIX)) {
                 Trade trade = ledger.trades.get(Integer.parseInt(arguments.get(index + 2)));
                 tradesByAttemptId.put(arguments.get(2), trade);
-                if (groupIdsWithReceipts.size() < cluster.getSettings().groupCount()) {
-                    tradesBeforeReceipts.add(trade);
-                }
             }
         }
     }
@@ -80,9 +67,7 @@ final class HalfTradeChecker implements NetworkObserver {
                 .forEach(part -> listedTrades.add(tradesByAttemptId.get(new String(part.attemptId(), US_ASCII))));
         for (TransactionPart part : checks.getLast().uncertainParts()) {
             Trade trade = tradesByAttemptId.get(new String(part.attemptId(), US_ASCII));
-            if (!tradesBeforeReceipts.contains(trade)) {
-                throw new InvariantViolation("HalfDoneTradesAreListed", "a part of " + trade + " is uncertain");
-            }
+            throw new InvariantViolation("HalfDoneTradesAreListed", "a part of " + trade + " is uncertain");
         }
         for (Trade trade : ledger.trades) {
             Set<String> counts = trade.listTraders().stream()
@@ -97,7 +82,7 @@ final class HalfTradeChecker implements NetworkObserver {
             boolean mayHaveRunTwice =
                     ledger.mayHaveLostHome(trade) && Collections.frequency(tradesByAttemptId.values(), trade) > 1;
             boolean isListed = listedTrades.contains(trade);
-            if (isHalfDone != isListed && !(isListed ? mayHaveRunTwice : tradesBeforeReceipts.contains(trade))) {
+            if (isHalfDone != isListed && !(isListed && mayHaveRunTwice)) {
                 throw new InvariantViolation(
                         "HalfDoneTradesAreListed", "isListed=" + isListed + " with counts=" + counts + " of " + trade);
             }

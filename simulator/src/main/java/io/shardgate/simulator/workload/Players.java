@@ -7,7 +7,6 @@ import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.protocol.command.PoolTable;
-import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
@@ -38,7 +37,6 @@ public final class Players {
     private final Set<Integer> loggedSplitShardIds = new HashSet<>();
     private int poolCount;
 
-    private boolean areUpgradeErrorsAccepted;
     boolean areWritesCounted;
 
     public Players(SimulatedCluster cluster, int playersPerShard) {
@@ -93,18 +91,6 @@ public final class Players {
 
     public AcceptedLosses getLosses() {
         return losses;
-    }
-
-    /** Call it if the cluster starts at a format level without trades, expiry and erasure. */
-    public void acceptUpgradeErrors() {
-        areUpgradeErrorsAccepted = true;
-    }
-
-    /** Like {@link Commands#checkError}, for a command of a {@link FeatureLoad}. */
-    Player.Outcome checkFeatureError(Reply reply) {
-        return areUpgradeErrorsAccepted && reply.getText().contains("'shardgate cluster upgrade'")
-                ? Player.Outcome.NOT_APPLIED
-                : Commands.checkError(reply);
     }
 
     /** Returns a player with a new hash tag, whom {@link #getAllPlayers} omits. */

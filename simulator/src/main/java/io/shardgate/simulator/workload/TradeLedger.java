@@ -41,7 +41,7 @@ final class TradeLedger {
     /** Checks the reply to one attempt of {@code trade}, and returns whether the trade is applied. */
     boolean checkReply(Trade trade, Reply reply) {
         if (reply.isError() && !reply.hasErrorPrefix("REQIDEXPIRED")) {
-            trade.openAttemptCount -= players.checkFeatureError(reply) == Player.Outcome.NOT_APPLIED ? 1 : 0;
+            trade.openAttemptCount -= Commands.checkError(reply) == Player.Outcome.NOT_APPLIED ? 1 : 0;
         } else if (!reply.isError()) {
             if (trade.firstReply != null && !trade.firstReply.equals(reply) && !mayHaveLostHome(trade)) {
                 throw new InvariantViolation(

@@ -340,7 +340,7 @@ public final class TradeWorkload implements FeatureLoad {
             if (discardIfRefused(reply)) {
                 return;
             } else if (reply.isError()) {
-                players.checkFeatureError(reply);
+                Commands.checkError(reply);
             } else {
                 Map<String, String> wallet = reply.getElement(1).getElement(0).getFields();
                 Reply note = reply.getElement(1).getElement(1);
@@ -378,7 +378,7 @@ public final class TradeWorkload implements FeatureLoad {
             if (discardIfRefused(reply)) {
                 return;
             } else if (reply.isError()) {
-                players.checkFeatureError(reply);
+                Commands.checkError(reply);
             } else if (isScan) {
                 Set<String> keys = reply.getElement(1).getElements().stream()
                         .map(Reply::getText)

@@ -1,19 +1,17 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.runtime.SpaceGuard;
 import io.shardgate.storage.shard.ShardReplica;
-import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the shard writes that a primary creates to its log and to their replicas. */
-record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space, MemberData data, ExpiryClock clock) {
+record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space, ExpiryClock clock) {
     void logChanges(ShardState shard, List<RowChange> changes) {
         if (shard.isSplitAppended()) {
             throw new IllegalStateException("a write of shardId=" + shard.getShardId() + " would follow its Split");
@@ -42,7 +40,7 @@ record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space, Me
 
     /** No single wrong clock changes this time, so a primary without a majority of clocks logs none. */
     private long computeWriteTime() {
-        long timeMillis = data.state().getFormatLevel() >= FormatLevels.WRITE_TIMES ? clock.computeWriteTime() : 0;
+        long timeMillis = clock.computeWriteTime();
         return timeMillis == 0 ? ShardWrite.NO_TIME : timeMillis;
     }
 }

@@ -5,14 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.commands.keyspace.ChunkedValue;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.topology.SpaceLevel;
-import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.command.CommandType;
-import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RestartSkips;
@@ -47,8 +43,8 @@ final class WriteExecutor {
         this.context = context;
         this.data = data;
         this.pendingReplies = pendingReplies;
-        expiryClock = new ExpiryClock(primary.getGroupClock(), data.state());
-        appender = new WriteAppender(primary, context.metrics(), context.node().space(), data, expiryClock);
+        expiryClock = new ExpiryClock(primary.getGroupClock());
+        appender = new WriteAppender(primary, context.metrics(), context.node().space(), expiryClock);
         clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
         sweeper = new ExpirySweeper(context, data, appender, expiryClock);
         trims = new TrimScheduler(context, data, appender);
@@ -58,12 +54,7 @@ final class WriteExecutor {
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
     void executeWrite(StorageRequest call, ShardState shard) {
         RestartSkips.appendSkipIfDue(appender.primary(), shard);
-        if (refuseBeforeUpgrade(call, shard)) {
-            return;
-        }
-        if (data.state().getFormatLevel() >= FormatLevels.TRANSACTION_RECEIPTS) {
-            call.getWriteRequest().enableReceipts();
-        }
+        call.getWriteRequest().setFormatLevel(data.state().getFormatLevel());
         WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);
@@ -219,19 +210,5 @@ final class WriteExecutor {
         }
         context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
         return true;
-    }
-
-    /** Returns whether {@code call} was refused. Once one group has prepared a transaction, the others are about to reach its level. */
-    private boolean refuseBeforeUpgrade(StorageRequest call, ShardState shard) {
-        CommandType type = data.state().getFormatLevel() < FormatLevels.TRANSACTIONS
-                ? call.getWriteRequest().findCommitType()
-                : null;
-        if (type == CommandType.TXNPREPARE) {
-            context.responder()
-                    .sendReply(call, RespWriter.encodeError(CommitCommands.UPGRADE_ERROR), shard.getSequence(), true);
-        } else if (type != null) {
-            context.responder().sendRefusal(call, RefusalReason.UNAVAILABLE);
-        }
-        return type != null;
     }
 }

@@ -1,6 +1,5 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.runtime.NodeContext;
 
@@ -33,7 +32,6 @@ public final class LogRotation {
     /** Returns true once in each period. A primary must then append an entry, because the file of a log's last entry stays. */
     public boolean rotateIfDue() {
         if (context.getNanoTime() - lastRotationNanos < periodNanos
-                || data.state().getFormatLevel() < FormatLevels.EXPIRY
                 || context.space().getGroupLevel() != SpaceLevel.NORMAL
                 || context.space().getLevel() != SpaceLevel.NORMAL) {
             return false;

@@ -1,6 +1,5 @@
 package io.shardgate.storage.state;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.ClockHistory;
@@ -14,18 +13,15 @@ public final class SavedClockHistory {
     private static final long SAVE_INTERVAL_MILLIS = 30_000;
 
     private final NodeContext context;
-    private final GroupState state;
     private long savedObservedMillis;
 
     /** Reads the file on the calling thread. */
-    public SavedClockHistory(NodeContext context, GroupState state) {
+    public SavedClockHistory(NodeContext context) {
         this.context = context;
-        this.state = state;
-        if (state.getFormatLevel() >= FormatLevels.CLOCK_HISTORY) {
-            ClockHistory saved = context.readOptionalStateFile(FILE_NAME, CODEC, ClockHistory.EMPTY);
-            savedObservedMillis = saved.observedMillis();
-            context.clockHistory().mergeHistory(saved, context.getNanoTime());
-        }
+
+        ClockHistory saved = context.readOptionalStateFile(FILE_NAME, CODEC, ClockHistory.EMPTY);
+        savedObservedMillis = saved.observedMillis();
+        context.clockHistory().mergeHistory(saved, context.getNanoTime());
     }
 
     /** A process that has run for a whole confirmation period stops saving, so an idle node writes nothing. */
@@ -33,7 +29,6 @@ public final class SavedClockHistory {
         ClockHistory history = context.clockHistory().getHistory(context.getNanoTime());
         if (history.observedMillis() - savedObservedMillis >= SAVE_INTERVAL_MILLIS
                 && !context.clock().isConfirmed()
-                && state.getFormatLevel() >= FormatLevels.CLOCK_HISTORY
                 && context.space().getLevel() == SpaceLevel.NORMAL) {
             savedObservedMillis = history.observedMillis();
             byte[] content = CODEC.encodeRecord(history);
