@@ -2,15 +2,20 @@ package io.shardgate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,13 +71,26 @@ class AppointmentTest {
     }
 
     @Test
+    void blankMemberDoesNotCompleteThree() {
+        cluster.restartNode("a0").lastIndex = 9;
+        cluster.restartNode("b0");
+        cluster.wipeNode("c0");
+        cluster.advanceTime(1_000);
+
+        assertThat(cluster.getGroup(0).isServing()).isFalse();
+    }
+
+    @Test
     void blankMemberCompletesThreeAfterATermOfAnEarlierRelease() {
-        cluster.getNode("a0").isEarlierRelease = true;
-        cluster.advanceTime(500);
+        Map<String, byte[]> contents = new TreeMap<>(cluster.store.contents);
+        GroupRecord group =
+                StoredMetadata.decodeEntries(contents).groups().getFirst().withBlankFollowerExclusion(false);
+        contents.put(group.getKey(), StoredMetadata.encodeEntry(group, FormatLevels.MIN_SUPPORTED));
 
         cluster.restartNode("a0");
         cluster.restartNode("b0");
         cluster.wipeNode("c0");
+        cluster.store.reelectWith(contents);
         cluster.advanceTime(1_000);
 
         assertThat(cluster.getGroup(0).isServing()).isTrue();

@@ -62,7 +62,6 @@ final class FakeNode extends RecordingPeer {
     Membership membership;
     boolean hasJoined;
     boolean isVerified;
-    boolean isEarlierRelease;
     boolean isBlank = true;
     boolean isPrimaryDisconnected;
     private final FakeCluster cluster;
@@ -154,7 +153,7 @@ final class FakeNode extends RecordingPeer {
                 false,
                 PoolCatalog.EMPTY,
                 isVerified,
-                !isEarlierRelease,
+                true,
                 0,
                 null,
                 shardBaseIndex,

@@ -2,6 +2,8 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.simulator.disk.OlderDataEditor;
+import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -47,22 +49,31 @@ abstract class BackupFixture {
         this(settings, FormatLevels.MAX_SUPPORTED);
     }
 
-    /** The cluster is created at {@code formatLevel}, and runs this release from its next start. */
+    /** The {@link #backup} has {@code formatLevel}. */
     BackupFixture(ClusterSettings settings, int formatLevel) {
         cluster = new SimulatedCluster(context, settings);
         router = cluster.getRouters().getFirst();
-        cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel));
+        cluster.getHosts().forEach(host -> host.setMaxFormatLevel(Math.max(formatLevel, FormatLevels.MIN_RUNNING)));
         cluster.createCluster();
         cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
         cluster.waitUntilHealthy();
         runForSeconds(2);
         assertThat(runCommand("SET", KEY, "saved")).isEqualTo("OK");
-        backup = takeBackup();
+        if (formatLevel < FormatLevels.MIN_RUNNING) {
+lowerFormatLevel(formatLevel);
+}
+backup = takeBackup();
         startServers();
         assertThat(runCommand("SET", KEY, "undone")).isEqualTo("OK");
     }
 
-    /** Leaves the servers stopped. */
+    private void lowerFormatLevel(int formatLevel) {
+stopServers();
+cluster.listStorageHosts().forEach(host -> OlderDataEditor.lowerFormatLevel(host.getImage(), formatLevel));
+editMetadata(stored -> List.of(new FormatRecord(formatLevel), stored.cluster().withAutomaticSplits(false)));
+}
+
+/** Leaves the servers stopped. */
     final Backup takeBackup() {
         stopServers();
         Map<StorageHost, DiskImage> imagesByHost = new LinkedHashMap<>();

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore creates a new cluster, on which the directories, tokens and later key versions of the original have no effect. */
 @ParameterizedClass
-@ValueSource(ints = {FormatLevels.MIN_RUNNING, FormatLevels.MAX_SUPPORTED})
+@ValueSource(ints = {2, FormatLevels.MAX_SUPPORTED})
 class DeclaredRestoreTest extends AbandonedHistoryFixture {
     DeclaredRestoreTest(int formatLevel) {
         super(formatLevel);

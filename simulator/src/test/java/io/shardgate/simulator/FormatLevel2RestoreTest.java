@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
@@ -34,7 +35,7 @@ class FormatLevel2RestoreTest extends BackupFixture {
         runForSeconds(2);
         runCommand("SET", POOL_KEY, "1");
 
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(FormatLevels.MIN_RUNNING);
         assertThat(fetchVersion(KEY)).isGreaterThan(1L << 40);
         assertThat(fetchVersion(POOL_KEY)).isGreaterThan(1L << 40);
     }

@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.simulator.disk.OlderDataEditor;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
@@ -29,7 +30,9 @@ abstract class RecoveryFixture {
     /** The handshake of the libraries of release 0.3.0, without the options that do not concern entries. */
     static final String EARLIER_HANDSHAKE = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
 
-    final Scenario scenario;
+    private static final long FLUSH_DELAY_MILLIS = 15_000;
+
+final Scenario scenario;
     final String key;
     private int requestCount;
     private List<Reply> participantPushes = List.of();
@@ -91,7 +94,17 @@ abstract class RecoveryFixture {
         runRecovery(new RecoverGroup(survivor.getGroupId()));
     }
 
-    final void waitUntilStoresAreDeleted(int groupId) {
+    /** Restarts a group with the rows that its trades would have left at format level 4. */
+final void removeReceipts(int groupId) {
+scenario.runForMillis(FLUSH_DELAY_MILLIS);
+List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);
+members.forEach(Host::killProcess);
+members.forEach(host -> assertThat(OlderDataEditor.removeReceipts(host.getImage())).as("the stores with flushed trades").isPositive());
+members.forEach(Host::startProcess);
+scenario.runForMillis(5_000);
+}
+
+final void waitUntilStoresAreDeleted(int groupId) {
         scenario.runUntil(() -> scenario.cluster.getGroupHosts(groupId).stream()
                 .allMatch(host -> host.getImage().listStores().isEmpty()));
     }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The metadata of a restore by release 0.2.0, which kept the cluster ID, still refuses the directories from after the backup. */
 class RestoreWithSameClusterIdTest extends AbandonedHistoryFixture {
     RestoreWithSameClusterIdTest() {
-        super(FormatLevels.MIN_RUNNING);
+        super(3);
     }
 
     /** After a fast clock, the later term is above the skipped range. */

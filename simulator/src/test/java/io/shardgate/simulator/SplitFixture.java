@@ -33,7 +33,6 @@ abstract class SplitFixture extends RecoveryFixture {
         super(2, 1);
     }
 
-
     /** Delivers a deposed coordinator's request for the switch of shard 0 after its successor has pinned that shard. */
     final void pinShardAfterSwitchRequestOfFormerCoordinator() {
         Predicate<Envelope> isSwitchRequest =

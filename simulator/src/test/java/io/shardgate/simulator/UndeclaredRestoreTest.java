@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Directories are copied back without a restore, and no host remembers their later state. Directories from after the backup then start. */
 @ParameterizedClass
-@ValueSource(ints = {FormatLevels.MIN_RUNNING, FormatLevels.MAX_SUPPORTED})
+@ValueSource(ints = {2, FormatLevels.MAX_SUPPORTED})
 class UndeclaredRestoreTest extends AbandonedHistoryFixture {
     private static final List<String> KEYS =
             IntStream.range(0, 100).mapToObj(index -> "key" + index).toList();

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.topology.TransactionPart;
 import io.shardgate.protocol.command.CommandTable;
