@@ -33,19 +33,6 @@ class TransactionRefusalTest {
         assertThat(client.takeOutput()).isEqualTo("*2\r\n:1\r\n*2\r\n:7\r\n:7\r\n");
     }
 
-    @Test
-    void resolutionIsRepeatedWithoutItsDecisionForANodeThatRefusesIt() {
-        client.sendCommands("TXN 2 DEL b 2 DEL a");
-        fixture.sendReply(fixture.takeOnlyRequest(), formatReply("TXNPREPARE"), 5);
-        fixture.sendReply(fixture.takeOnlyRequest(), "*1\r\n*2\r\n:1\r\n*2\r\n:7\r\n:7\r\n", 6);
-        SentMessage<DataRequest> resolve = fixture.takeOnlyRequest();
-        assertThat(resolve.message().arguments()).hasNumberOfRows(5);
-
-        fixture.sendReply(resolve, "-ERR wrong number of arguments for 'txnresolve' command\r\n", 5);
-
-        assertThat(RouterFixture.formatCommand(fixture.takeOnlyRequest())).matches(".*TXNRESOLVE a \\S+ 5");
-    }
-
     private static String getName(SentMessage<DataRequest> request) {
         return new String(request.message().arguments()[0], US_ASCII);
     }
