@@ -146,6 +146,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A read of many keys never ended while they kept expiring](read-of-expiring-keys-never-ends.md)
 - [A read showed a later write without the trade before it](read-skips-acknowledged-trade.md)
 - [A token read waited for a later lock once the key's deadline had passed](read-waits-for-expired-locked-key.md)
+- [A follower returned an expired key, because it lacked the release of its lock](follower-returns-expired-locked-key.md)
+- [A retried slow read never ended once one of its keys had expired](slow-read-repeats-expired-result.md)
 - [Repeated keys and fields count in a command's size](repeated-names-in-a-command.md)
 - [The retry of an applied trade got `TOOLARGE`](retried-trade-gets-toolarge.md)
 - [After the retry of a trade, a session saw half of another](retried-trade-hides-a-later-trade.md)

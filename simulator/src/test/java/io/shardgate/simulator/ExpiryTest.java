@@ -28,6 +28,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,6 +58,39 @@ class ExpiryTest {
         assertThat(primaryAnswers).isEmpty();
         commitDelay.endFault();
         assertThat(((DataReply) scenario.awaitFirst(primaryAnswers)).reply()).isEqualTo(RespValues.NULL);
+    }
+
+    /** The clock readings that wait in the connections during the pause are older than the deadline. */
+    @ParameterizedTest
+    @CsvSource({"0,0", "0,300", "300,0", "0,1000", "1000,0"})
+    void readThatWaitsThroughAPauseOfTheGroupReturnsNoExpiredKey(int primaryDelayMillis, int followerDelayMillis) {
+        StorageHost primary = scenario.getPrimary(0);
+        String token = scenario.runCommand("SESSION", "NEW", "REQID", "lease", "SET", key, "owner", "PX", "5")
+                .getElement(0)
+                .getText();
+        primary.setPaused(true);
+        scenario.runForMillis(2);
+        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+        members.forEach(member -> member.setPaused(true));
+        scenario.runForMillis(2_100);
+        List<List<Message>> probes = members.stream().map(this::probeKey).toList();
+        List<Reply> replies = scenario.startPipeline("SESSION " + token + " GET " + key);
+        scenario.runForMillis(19_000);
+
+        for (int elapsedMillis = 0; elapsedMillis <= 1_000; elapsedMillis += 100) {
+            for (StorageHost member : members) {
+                if (elapsedMillis == (member.equals(primary) ? primaryDelayMillis : followerDelayMillis)) {
+                    member.setPaused(false);
+                }
+            }
+            scenario.runForMillis(100);
+        }
+
+        assertThat(probes.stream().flatMap(List::stream))
+                .hasSize(3)
+                .allMatch(answer ->
+                        !(answer instanceof DataReply reply) || Arrays.equals(reply.reply(), RespValues.NULL));
+        assertThat(scenario.awaitFirst(replies).toString()).doesNotContain("owner");
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -87,6 +89,24 @@ class LongCommandTest {
                             .getElement(0))
                     .hasToString("5");
         }
+    }
+
+    @Test
+    void retryOfASlowCallEndsAfterOneOfItsKeysHasExpired() {
+        scenario.runCommand("SET", "{t}gold", "500", "PX", "6000");
+        StorageHost primary = scenario.getPrimary(0);
+        Fault followerReads = scenario.network.holdMessages(
+                Scenario.hasType(DataRequest.class).and(Scenario.hasReceiver(primary).negate()));
+        for (int index = 0; index < 2; index++) {
+            runAttemptWithStalledWorkers(HANDSHAKE, "77", SLOW_READ);
+        }
+        followerReads.endFault();
+        scenario.runForMillis(2_000);
+
+        Reply reply = scenario.runCall(HANDSHAKE, "77", SLOW_READ);
+
+        assertThat(reply.isError()).as("reply=%s", reply).isFalse();
+        assertThat(reply.getElement(1).getElement(0).isNull()).isTrue();
     }
 
     /** A library of 0.3.0 sends no read ID, so each attempt must see the write before it, and must be answered within the timeout. */

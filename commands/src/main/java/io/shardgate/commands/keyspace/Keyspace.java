@@ -235,10 +235,8 @@ public final class Keyspace {
             if (observedDeadlines == null) {
                 observedDeadlines = new ObservedDeadlines(context);
             }
-            // A locked key does not expire.
-            if (KeyLock.decodeLock(entry.headKey(), entry.headRecord().bytes(), FieldRecord.HEADER_OFFSET) == null) {
-                observedDeadlines.addKey(entry);
-            }
+            observedDeadlines.addKey(
+                    entry, KeyLock.decodeLock(entry.headKey(), entry.headRecord().bytes(), FieldRecord.HEADER_OFFSET) != null);
         } else if (entry.getDeadlineMillis() < context.timeMillis()) {
             expiries.add(new Expiry(entry.key(), rows.getSavepoint()));
             deleteKey(entry);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Withholds the result of a read that has met an expired key. No member hides a stored key, because another member could then return it
  * later. A follower refuses the read. A primary deletes the key with an ordinary write, and repeats the read after its commit.
+ * A locked key does not expire, but only a read with a read index knows that the lock has not been released.
  */
 final class ExpiredReads {
     /** Bounds one deletion. A read of more expired keys needs several. */
@@ -31,6 +32,7 @@ final class ExpiredReads {
 
     private final NodeContext context;
     private final Responder responder;
+    private final ReadConfirmations confirmations;
     private final BiConsumer<Peer, DataRequest> writeSubmitter;
     private final Consumer<StorageRequest> readSubmitter;
 
@@ -40,10 +42,12 @@ final class ExpiredReads {
     ExpiredReads(
             NodeContext context,
             Responder responder,
+            ReadConfirmations confirmations,
             BiConsumer<Peer, DataRequest> writeSubmitter,
             Consumer<StorageRequest> readSubmitter) {
         this.context = context;
         this.responder = responder;
+        this.confirmations = confirmations;
         this.writeSubmitter = writeSubmitter;
         this.readSubmitter = readSubmitter;
     }
@@ -68,12 +72,15 @@ final class ExpiredReads {
         if (groupMillis != 0) {
             read.expiryMillis = read.expiryMillis == 0 ? groupMillis : Math.min(read.expiryMillis, groupMillis);
         }
-        List<byte[]> expiredKeys =
-                deadlines.listExpiredKeys(groupMillis != 0 ? read.expiryMillis : estimateLocalTime());
-        if (expiredKeys.isEmpty() && !deadlines.lacksGroupTime()) {
+        long timeMillis = groupMillis != 0 ? read.expiryMillis : estimateLocalTime();
+        List<byte[]> expiredKeys = deadlines.listExpiredKeys(timeMillis);
+        boolean isLockInDoubt = !read.hasReadIndex && deadlines.hasOverdueLockedKey(timeMillis);
+        if (expiredKeys.isEmpty() && !isLockInDoubt && !deadlines.lacksGroupTime()) {
             return false;
         }
-        if (groupMillis == 0 || expiredKeys.isEmpty()) {
+        if (groupMillis != 0 && isLockInDoubt) {
+            confirmations.addCall(read);
+        } else if (groupMillis == 0 || expiredKeys.isEmpty()) {
             responder.sendRefusal(read, RefusalReason.NEEDS_GROUP_TIME);
         } else {
             deleteKeys(read, expiredKeys.subList(0, Math.min(expiredKeys.size(), MAX_DELETED_KEY_COUNT)));

@@ -261,6 +261,7 @@ final class ReadExecutor {
             releaseDuplicates(call, replica, sequence, null);
             return;
         } else if (expiredReads.interceptResult(call, result)) {
+            slowResults.discardResult(result);
             releaseDuplicates(call, replica, sequence, null);
             return;
         }

@@ -149,7 +149,7 @@ public final class RequestHandler {
                 context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
-                context, responder, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
+                context, responder, confirmations, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
         this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads, lockWaiters);
     }
 
@@ -527,6 +527,7 @@ public final class RequestHandler {
     private void queueConfirmed(StorageRequest call) {
         if (!call.isWrite()) {
             call.isConfirmed = true;
+            call.hasReadIndex = true;
             readQueue.submitCall(call, context.getNanoTime());
         } else if (!pendingReplies.sendConfirmedReply(call)) {
             continueConfirmed(call);

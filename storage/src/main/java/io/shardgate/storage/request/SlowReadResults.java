@@ -115,6 +115,17 @@ final class SlowReadResults {
         return null;
     }
 
+    /** Forgets a {@code result} that has an expired key. Otherwise its read ID would get it again after each deletion. */
+    @SuppressWarnings("ReferenceEquality")
+    void discardResult(ReadResult result) {
+        for (Entry entry : List.copyOf(entries)) {
+            Outcome outcome = entry.outcome.get();
+            if (outcome != null && outcome.result == result) {
+                removeEntry(entry);
+            }
+        }
+    }
+
     private void removeEntry(Entry entry) {
         entries.remove(entry);
         entry.conflicts.closeDetector();

@@ -48,6 +48,8 @@ public final class StorageRequest {
 
     /** The read has its read index, and waits for the event loop. */
     boolean isConfirmed;
+    /** Whether this member has reached a read index that was taken after the arrival of the read. */
+    boolean hasReadIndex;
 
     LargeWriteWindow.Step largeWriteStep = LargeWriteWindow.Step.NONE;
 
