@@ -2,11 +2,11 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
@@ -95,8 +95,8 @@ class LongCommandTest {
     void retryOfASlowCallEndsAfterOneOfItsKeysHasExpired() {
         scenario.runCommand("SET", "{t}gold", "500", "PX", "6000");
         StorageHost primary = scenario.getPrimary(0);
-        Fault followerReads = scenario.network.holdMessages(
-                Scenario.hasType(DataRequest.class).and(Scenario.hasReceiver(primary).negate()));
+        Fault followerReads = scenario.network.holdMessages(Scenario.hasType(DataRequest.class)
+                .and(Scenario.hasReceiver(primary).negate()));
         for (int index = 0; index < 2; index++) {
             runAttemptWithStalledWorkers(HANDSHAKE, "77", SLOW_READ);
         }

@@ -1,20 +1,20 @@
 package io.shardgate.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.core.message.DataMessage.DataRequest;
-import io.shardgate.core.message.DataMessage.DataReply;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,8 +44,7 @@ class ReadBesideTradeLocksTest extends TradeFixture {
         StorageHost follower = scenario.getAsyncFollower(1);
         Fault decisionDelay = startTradeOnLeaseUntil(CommandType.TXNDECIDE);
         scenario.runForMillis(100);
-        scenario.network.holdMessages(
-                Scenario.hasSender(scenario.getPrimary(1)).and(Scenario.hasReceiver(follower)));
+        scenario.network.holdMessages(Scenario.hasSender(scenario.getPrimary(1)).and(Scenario.hasReceiver(follower)));
         decisionDelay.endFault();
         scenario.runForMillis(100);
         assertThat(scenario.awaitFirst(probeBuyerKey(follower))).isInstanceOf(DataReply.class);
@@ -64,15 +63,17 @@ class ReadBesideTradeLocksTest extends TradeFixture {
         startTradeOnLeaseUntil(CommandType.TXNDECIDE);
         scenario.runForMillis(100);
         StorageHost primary = scenario.getPrimary(1);
-        Fault confirmationDelay = scenario.network.holdMessages(
-                Scenario.hasType(Ack.class).and(Scenario.hasReceiver(primary)));
+        Fault confirmationDelay =
+                scenario.network.holdMessages(Scenario.hasType(Ack.class).and(Scenario.hasReceiver(primary)));
 
         List<Message> answers = probeBuyerKey(primary);
         scenario.runForMillis(20);
         assertThat(answers).isEmpty();
         confirmationDelay.endFault();
 
-        assertThat(((DataReply) scenario.awaitFirst(answers)).reply()).asString().contains("owner");
+        assertThat(((DataReply) scenario.awaitFirst(answers)).reply())
+                .asString()
+                .contains("owner");
     }
 
     @Test

@@ -236,7 +236,8 @@ public final class Keyspace {
                 observedDeadlines = new ObservedDeadlines(context);
             }
             observedDeadlines.addKey(
-                    entry, KeyLock.decodeLock(entry.headKey(), entry.headRecord().bytes(), FieldRecord.HEADER_OFFSET) != null);
+                    entry,
+                    KeyLock.decodeLock(entry.headKey(), entry.headRecord().bytes(), FieldRecord.HEADER_OFFSET) != null);
         } else if (entry.getDeadlineMillis() < context.timeMillis()) {
             expiries.add(new Expiry(entry.key(), rows.getSavepoint()));
             deleteKey(entry);

@@ -149,7 +149,11 @@ public final class RequestHandler {
                 context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
-                context, responder, confirmations, this::handleRequest, call -> readQueue.submitCall(call, context.getNanoTime()));
+                context,
+                responder,
+                confirmations,
+                this::handleRequest,
+                call -> readQueue.submitCall(call, context.getNanoTime()));
         this.reads = new ReadExecutor(context, engine, responder, roles, workers, expiredReads, lockWaiters);
     }
 
