@@ -2,6 +2,8 @@ package io.shardgate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import java.util.List;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -91,6 +93,8 @@ class AppointmentTest {
         cluster.restartNode("b0");
         cluster.wipeNode("c0");
         cluster.store.reelectWith(contents);
+cluster.advanceTime(1_000);
+cluster.executeCommand(new AdminCommand.ResumeGroups(List.of(0)));
         cluster.advanceTime(1_000);
 
         assertThat(cluster.getGroup(0).isServing()).isTrue();

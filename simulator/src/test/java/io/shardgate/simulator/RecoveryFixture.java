@@ -30,7 +30,7 @@ abstract class RecoveryFixture {
     /** The handshake of the libraries of release 0.3.0, without the options that do not concern entries. */
     static final String EARLIER_HANDSHAKE = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
 
-    private static final long FLUSH_DELAY_MILLIS = 15_000;
+    private static final long WRITE_BACK_MILLIS = 15_000;
 
 final Scenario scenario;
     final String key;
@@ -96,9 +96,12 @@ final Scenario scenario;
 
     /** Restarts a group with the rows that its trades would have left at format level 4. */
 final void removeReceipts(int groupId) {
-scenario.runForMillis(FLUSH_DELAY_MILLIS);
+scenario.runForMillis(WRITE_BACK_MILLIS);
 List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);
+members.forEach(OlderDataEditor::flushStores);
 members.forEach(Host::killProcess);
+DiskImage image = members.getFirst().getImage();
+image.listStores().forEach(storeId -> scenario.checkers.shards().forgetRows(storeId.shardId(), image.getStoreSequence(storeId)));
 members.forEach(host -> assertThat(OlderDataEditor.removeReceipts(host.getImage())).as("the stores with flushed trades").isPositive());
 members.forEach(Host::startProcess);
 scenario.runForMillis(5_000);

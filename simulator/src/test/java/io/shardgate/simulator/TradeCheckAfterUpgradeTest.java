@@ -32,7 +32,6 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
     @Test
     void participantThatResolvedBeforeTheUpgradeIsNotListed() {
         runTrade(otherKey, key);
-removeReceipts(0);
 
         assertNoPartIsListedAfterRecovery();
     }
@@ -40,7 +39,6 @@ removeReceipts(0);
     @Test
     void homeThatDeletedItsDecisionBeforeItsUpgradeIsNotListed() {
         runTrade(key, otherKey);
-removeReceipts(0);
 
         assertNoPartIsListedAfterRecovery();
     }
@@ -117,6 +115,8 @@ removeReceipts(0);
         scenario.runForMillis(CONFIRMATION_MILLIS);
         StorageHost survivor = scenario.getAsyncFollower(0);
         recoverFrom(survivor, stopReplicationTo(survivor));
+// Before the recovery, the blank members would replay the receipts from the log.
+removeReceipts(0);
 
         assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + key + " " + otherKey)))
                 .hasToString("[traded, traded]");

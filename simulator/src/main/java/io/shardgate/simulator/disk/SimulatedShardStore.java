@@ -163,7 +163,7 @@ final class SimulatedShardStore implements ShardStore {
         unflushedBatches.clear();
     }
 
-    private void persistBatchesExcept(long remainingCount) {
+    void persistBatchesExcept(long remainingCount) {
         while (unflushedBatches.size() > remainingCount) {
             Batch batch = unflushedBatches.remove();
             durableRows.applyBatch(batch.changes(), batch.sequence());

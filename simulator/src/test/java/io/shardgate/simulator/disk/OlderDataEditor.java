@@ -27,7 +27,12 @@ public final class OlderDataEditor {
                 : new LogEntry(entry.term(), replaceFormatLevel(ControlEntry.decodePayload(entry.payload()), formatLevel).encodePayload(formatLevel)));
     }
 
-    /** Removes the receipts and the stored votes of the flushed trades, and returns the number of their stores. */
+    /** Call it on a running host, so that no later replay of its log undoes {@link #removeReceipts}. */
+public static void flushStores(DiskHost host) {
+host.getDisk().openStores.values().forEach(store -> store.persistBatchesExcept(0));
+}
+
+/** Removes the receipts and the stored votes of the flushed trades, and returns the number of their stores. */
     public static int removeReceipts(DiskImage image) {
         byte[] markerKey = RowTables.createStartKey(RowTables.TRANSACTIONS);
         List<Rows> stores = image.stores.values().stream().filter(rows -> rows.getRow(markerKey) != null).toList();
