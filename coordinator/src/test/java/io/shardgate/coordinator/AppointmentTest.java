@@ -2,10 +2,9 @@ package io.shardgate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.admin.AdminCommand;
-import java.util.List;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult.Done;
@@ -16,6 +15,7 @@ import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
@@ -93,8 +93,8 @@ class AppointmentTest {
         cluster.restartNode("b0");
         cluster.wipeNode("c0");
         cluster.store.reelectWith(contents);
-cluster.advanceTime(1_000);
-cluster.executeCommand(new AdminCommand.ResumeGroups(List.of(0)));
+        cluster.advanceTime(1_000);
+        cluster.executeCommand(new AdminCommand.ResumeGroups(List.of(0)));
         cluster.advanceTime(1_000);
 
         assertThat(cluster.getGroup(0).isServing()).isTrue();

@@ -2,7 +2,6 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.simulator.disk.OlderDataEditor;
 import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
@@ -15,6 +14,7 @@ import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.OlderDataEditor;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -60,20 +60,21 @@ abstract class BackupFixture {
         runForSeconds(2);
         assertThat(runCommand("SET", KEY, "saved")).isEqualTo("OK");
         if (formatLevel < FormatLevels.MIN_RUNNING) {
-lowerFormatLevel(formatLevel);
-}
-backup = takeBackup();
+            lowerFormatLevel(formatLevel);
+        }
+        backup = takeBackup();
         startServers();
         assertThat(runCommand("SET", KEY, "undone")).isEqualTo("OK");
     }
 
     private void lowerFormatLevel(int formatLevel) {
-stopServers();
-cluster.listStorageHosts().forEach(host -> OlderDataEditor.lowerFormatLevel(host.getImage(), formatLevel));
-editMetadata(stored -> List.of(new FormatRecord(formatLevel), stored.cluster().withAutomaticSplits(false)));
-}
+        stopServers();
+        cluster.listStorageHosts().forEach(host -> OlderDataEditor.lowerFormatLevel(host.getImage(), formatLevel));
+        editMetadata(stored ->
+                List.of(new FormatRecord(formatLevel), stored.cluster().withAutomaticSplits(false)));
+    }
 
-/** Leaves the servers stopped. */
+    /** Leaves the servers stopped. */
     final Backup takeBackup() {
         stopServers();
         Map<StorageHost, DiskImage> imagesByHost = new LinkedHashMap<>();

@@ -2,13 +2,13 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.coordinator.metadata.GroupPhase;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.PoolSpecification;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;

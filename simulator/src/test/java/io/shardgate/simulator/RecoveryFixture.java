@@ -3,7 +3,6 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.simulator.disk.OlderDataEditor;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
@@ -17,6 +16,7 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.OlderDataEditor;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -32,7 +32,7 @@ abstract class RecoveryFixture {
 
     private static final long WRITE_BACK_MILLIS = 15_000;
 
-final Scenario scenario;
+    final Scenario scenario;
     final String key;
     private int requestCount;
     private List<Reply> participantPushes = List.of();
@@ -95,19 +95,23 @@ final Scenario scenario;
     }
 
     /** Restarts a group with the rows that its trades would have left at format level 4. */
-final void removeReceipts(int groupId) {
-scenario.runForMillis(WRITE_BACK_MILLIS);
-List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);
-members.forEach(OlderDataEditor::flushStores);
-members.forEach(Host::killProcess);
-DiskImage image = members.getFirst().getImage();
-image.listStores().forEach(storeId -> scenario.checkers.shards().forgetRows(storeId.shardId(), image.getStoreSequence(storeId)));
-members.forEach(host -> assertThat(OlderDataEditor.removeReceipts(host.getImage())).as("the stores with flushed trades").isPositive());
-members.forEach(Host::startProcess);
-scenario.runForMillis(5_000);
-}
+    final void removeReceipts(int groupId) {
+        scenario.runForMillis(WRITE_BACK_MILLIS);
+        List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);
+        members.forEach(OlderDataEditor::flushStores);
+        members.forEach(Host::killProcess);
+        DiskImage image = members.getFirst().getImage();
+        image.listStores()
+                .forEach(storeId ->
+                        scenario.checkers.shards().forgetRows(storeId.shardId(), image.getStoreSequence(storeId)));
+        members.forEach(host -> assertThat(OlderDataEditor.removeReceipts(host.getImage()))
+                .as("the stores with flushed trades")
+                .isPositive());
+        members.forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+    }
 
-final void waitUntilStoresAreDeleted(int groupId) {
+    final void waitUntilStoresAreDeleted(int groupId) {
         scenario.runUntil(() -> scenario.cluster.getGroupHosts(groupId).stream()
                 .allMatch(host -> host.getImage().listStores().isEmpty()));
     }

@@ -3,19 +3,14 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.core.message.ControlMessage.FormatNotice;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.protocol.command.CommandType;
-import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Only one side of a trade finishes at the format level of receipts. Then group 0 is recovered without a loss. */
@@ -115,8 +110,8 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
         scenario.runForMillis(CONFIRMATION_MILLIS);
         StorageHost survivor = scenario.getAsyncFollower(0);
         recoverFrom(survivor, stopReplicationTo(survivor));
-// Before the recovery, the blank members would replay the receipts from the log.
-removeReceipts(0);
+        // Before the recovery, the blank members would replay the receipts from the log.
+        removeReceipts(0);
 
         assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + key + " " + otherKey)))
                 .hasToString("[traded, traded]");

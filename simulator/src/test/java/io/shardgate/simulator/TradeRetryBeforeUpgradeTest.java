@@ -2,8 +2,6 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -95,11 +93,11 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
     }
 
     private void runTradeWithoutVotes() {
-runForToken(trade);
-removeReceipts(1);
-}
+        runForToken(trade);
+        removeReceipts(1);
+    }
 
-private String runForToken(String command) {
+    private String runForToken(String command) {
         return scenario.awaitFirst(scenario.startPipeline(command))
                 .getElement(0)
                 .getText();

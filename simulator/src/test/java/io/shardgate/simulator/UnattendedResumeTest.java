@@ -226,10 +226,11 @@ class UnattendedResumeTest {
         follower.startProcess();
         scenario.runForMillis(5_000);
         assertThat(scenario.runCommand("SET", "key", "value")).hasToString("OK");
-scenario.runUntil(() -> follower.getImage().getLastLogIndex() == spare.getImage().getLastLogIndex());
-scenario.cluster.getHosts().forEach(Host::cutPower);
-otherFollower.replaceImage(new DiskImage());
-scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        scenario.runUntil(
+                () -> follower.getImage().getLastLogIndex() == spare.getImage().getLastLogIndex());
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        otherFollower.replaceImage(new DiskImage());
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
         startBeforeElection(scenario.cluster.getHosts());
         scenario.runForMillis(10_000);
     }
