@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A router's users are those of the last valid content of {@code --users-file}, without any that an invalid content no longer names.
- * No message quotes a line, which holds passwords.
+ * A router's users are those of the last valid content of {@code --users-file}, without any user or password that an invalid
+ * content no longer names. No message quotes a line, which holds passwords.
  */
 final class UsersFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(UsersFile.class);
@@ -97,17 +97,30 @@ final class UsersFile {
         try {
             applyDefinitions(parseDefinitions(text));
         } catch (IllegalArgumentException e) {
-            // A mistake in one line must neither preserve a removed user nor lock out the others.
-            Set<String> names = splitLines(INVISIBLE_CHARACTERS.matcher(text).replaceAll("")).stream()
-                    .map(line -> line.split(" ", 2)[0])
-                    .collect(Collectors.toSet());
+            // A mistake in one line must neither preserve a removed user or password nor lock out the others.
+            List<String> lines = splitLines(INVISIBLE_CHARACTERS.matcher(text).replaceAll(""));
             applyDefinitions(appliedDefinitions.stream()
-                    .filter(definition -> names.contains(definition.name())
-                            || (security.clientPassword() != null
-                                    && definition.name().equals(ClientUsers.DEFAULT_NAME)))
+                    .map(definition -> retainListedPasswords(definition, lines))
+                    .filter(definition -> !definition.passwords().isEmpty())
                     .toList());
             throw e;
         }
+    }
+
+    private Definition retainListedPasswords(Definition definition, List<String> lines) {
+        if (security.clientPassword() != null && definition.name().equals(ClientUsers.DEFAULT_NAME)) {
+            return definition;
+        }
+        Set<String> listedWords = lines.stream()
+                .map(line -> List.of(line.split(" ", -1)))
+                .filter(words -> words.getFirst().equals(definition.name()))
+                // A line that ends before its passwords is incomplete, and removes none.
+                .flatMap(words -> words.size() < 3 ? definition.passwords().stream() : words.stream().skip(1))
+                .collect(Collectors.toSet());
+        return new Definition(
+                definition.name(),
+                definition.mayWrite(),
+                definition.passwords().stream().filter(listedWords::contains).toList());
     }
 
     private void applyDefinitions(List<Definition> definitions) {

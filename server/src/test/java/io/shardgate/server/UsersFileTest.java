@@ -95,6 +95,19 @@ class UsersFileTest {
         assertThat(file.getProblem()).contains("line 1");
     }
 
+    @Test
+    void invalidFileStillRemovesAPassword() throws IOException {
+        UsersFile file = new UsersFile(writeFile("game read-write leaked new"), SECURITY);
+
+        writeFile("game read-write new\ninvalid line");
+        file.pollFile();
+        file.pollFile();
+
+        assertThat(isAccepted(file, "game", "leaked")).isFalse();
+        assertThat(isAccepted(file, "game", "new")).isTrue();
+        assertThat(file.getProblem()).contains("line 2");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"game read-write old\u00a0new", "game\tread-write old\u3000new\u00a0"})
     void anyWhiteSpaceSeparatesPasswords(String text) throws IOException {

@@ -10,8 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A name keeps its {@link User} object for as long as every update lists it. So a change of access reaches open connections, and the
- * connections of a removed user never regain access. Thread-safe.
+ * Each pair of a name and a password keeps its {@link User} object for as long as every update lists it. So a change of access
+ * reaches open connections, and the connections of a removed user or password never regain access. Thread-safe.
  */
 public final class ClientUsers {
     public static final String DEFAULT_NAME = "default";
@@ -51,30 +51,37 @@ public final class ClientUsers {
         }
     }
 
-    private volatile Map<String, User> usersByName = Map.of();
+    /** The users by name, and then by password. */
+    private volatile Map<String, Map<String, User>> usersByName = Map.of();
 
     public ClientUsers(List<Definition> definitions) {
         replaceUsers(definitions);
     }
 
     public synchronized void replaceUsers(List<Definition> definitions) {
-        Map<String, User> updated = new HashMap<>();
+        Map<String, Map<String, User>> updated = new HashMap<>();
         for (Definition definition : definitions) {
-            User user = usersByName.getOrDefault(definition.name(), new User(definition));
-            user.definition = definition;
-            updated.put(definition.name(), user);
+            Map<String, User> formerUsers = usersByName.getOrDefault(definition.name(), Map.of());
+            Map<String, User> users = new HashMap<>();
+            for (String password : definition.passwords()) {
+                User user = formerUsers.getOrDefault(password, new User(definition));
+                user.definition = definition;
+                users.put(password, user);
+            }
+            updated.put(definition.name(), users);
         }
-        usersByName.forEach((name, user) -> user.isRemoved = !updated.containsKey(name));
+        usersByName.forEach((name, users) -> users.forEach((password, user) ->
+                user.isRemoved = !updated.getOrDefault(name, Map.of()).containsKey(password)));
         usersByName = updated;
     }
 
     /** Returns null unless {@code password} is one of the passwords of {@code name}. */
     public @Nullable User authenticateUser(byte[] name, byte[] password) {
-        User user = usersByName.get(new String(name, ISO_8859_1));
         // The time of isEqual depends only on the length of its first argument, which the client already knows.
-        boolean isValid = user != null
-                && user.definition.passwords().stream()
-                        .anyMatch(expected -> MessageDigest.isEqual(password, expected.getBytes(UTF_8)));
-        return isValid ? user : null;
+        return usersByName.getOrDefault(new String(name, ISO_8859_1), Map.of()).entrySet().stream()
+                .filter(entry -> MessageDigest.isEqual(password, entry.getKey().getBytes(UTF_8)))
+                .map(Map.Entry::getValue)
+                .findAny()
+                .orElse(null);
     }
 }

@@ -55,8 +55,7 @@ final class InputQueue {
     ByteBuf getFirstBuffer() {
         if (spillChunk == null && !spills.isEmpty()) {
             SpillFiles.Spill spill = spills.element();
-            byte[] bytes = new byte[Math.min(SPILL_CHUNK_BYTES, spill.getSize() - spillOffset)];
-            spill.getRange(spillOffset, bytes.length).get(bytes);
+            byte[] bytes = spill.readBytes(spillOffset, Math.min(SPILL_CHUNK_BYTES, spill.getSize() - spillOffset));
             spillChunk = Unpooled.wrappedBuffer(bytes);
             memoryBytes += bytes.length;
             spillOffset += bytes.length;

@@ -27,9 +27,23 @@ final class ReplyBuffer {
     /** A connection's allowance covers this much in its channel. */
     private static final int SMALL_CHUNK_BYTES = CreditAccount.ALLOWANCE_BYTES / 2;
 
+    /** A part of the backlog. */
+    private sealed interface Range {
+        int length();
+    }
+
+    private record MemoryRange(ByteBuffer bytes) implements Range {
+        @Override
+        public int length() {
+            return bytes.remaining();
+        }
+    }
+
+    private record SpilledRange(SpillFiles.Spill spill, int offset, int length) implements Range {}
+
     private final Channel channel;
     private final ChannelBufferLimit channelLimit;
-    private final ArrayDeque<ByteBuffer> backlog = new ArrayDeque<>(0);
+    private final ArrayDeque<Range> backlog = new ArrayDeque<>(0);
 
     /** The length of the ranges in the backlog, including the part of the first one that has been copied. */
     private long backlogBytes;
@@ -61,10 +75,10 @@ final class ReplyBuffer {
         if (start == end) {
             return;
         } else if (backlogBytes > 0 || end - start > getCopyLimitBytes()) {
-            backlog.add(ByteBuffer.wrap(bytes, start, end - start));
+            backlog.add(new MemoryRange(ByteBuffer.wrap(bytes, start, end - start)));
             backlogBytes += end - start;
         } else {
-            copyBytes(ByteBuffer.wrap(bytes), start, end);
+            copyBytes(bytes, start, end);
         }
     }
 
@@ -121,7 +135,7 @@ final class ReplyBuffer {
 
     /** Returns the ranges of the backlog that are in memory. No later call modifies them. */
     List<ByteBuffer> listSpillableRanges() {
-        return backlog.stream().filter(ByteBuffer::hasArray).toList();
+        return backlog.stream().filter(MemoryRange.class::isInstance).map(range -> ((MemoryRange) range).bytes()).toList();
     }
 
     /** Takes ownership of {@code spill}, which has {@code ranges}, and uses it for those that are still in the backlog. */
@@ -130,12 +144,12 @@ final class ReplyBuffer {
         int rangeIndex = 0;
         int offset = 0;
         for (int remainingCount = backlog.size(); remainingCount > 0; remainingCount--) {
-            ByteBuffer range = backlog.remove();
-            while (range.hasArray() && rangeIndex < ranges.size()) {
+            Range range = backlog.remove();
+            while (range instanceof MemoryRange(ByteBuffer bytes) && rangeIndex < ranges.size()) {
                 ByteBuffer spilledRange = ranges.get(rangeIndex++);
-                if (spilledRange == range) {
-                    range = spill.getRange(offset, range.remaining());
-                    spilledBytes += range.remaining();
+                if (spilledRange == bytes) {
+                    range = new SpilledRange(spill, offset, range.length());
+                    spilledBytes += range.length();
                 }
                 offset += spilledRange.remaining();
             }
@@ -195,15 +209,20 @@ final class ReplyBuffer {
     private int copyBacklog(int maxBytes) {
         int remainingBytes = maxBytes;
         while (remainingBytes > 0 && backlogBytes > 0) {
-            ByteBuffer range = backlog.element();
-            int length = Math.min(remainingBytes, range.remaining() - backlogOffset);
-            int start = range.position() + backlogOffset;
-            copyBytes(range, start, start + length);
+            Range range = backlog.element();
+            int length = Math.min(remainingBytes, range.length() - backlogOffset);
+            switch (range) {
+                case MemoryRange(ByteBuffer bytes) -> {
+                    int start = bytes.position() + backlogOffset;
+                    copyBytes(bytes.array(), start, start + length);
+                }
+                case SpilledRange spilled -> copyBytes(spilled.spill().readBytes(spilled.offset() + backlogOffset, length), 0, length);
+            }
             remainingBytes -= length;
             backlogOffset += length;
-            if (backlogOffset == range.remaining()) {
-                backlogBytes -= backlog.remove().remaining();
-                spilledBytes -= range.hasArray() ? 0 : range.remaining();
+            if (backlogOffset == range.length()) {
+                backlogBytes -= backlog.remove().length();
+                spilledBytes -= range instanceof SpilledRange ? range.length() : 0;
                 backlogOffset = 0;
                 deleteUnusedSpills();
             }
@@ -211,7 +230,7 @@ final class ReplyBuffer {
         return maxBytes - remainingBytes;
     }
 
-    private void copyBytes(ByteBuffer source, int start, int end) {
+    private void copyBytes(byte[] source, int start, int end) {
         isFlushNeeded = true;
         for (int offset = start; offset < end; ) {
             int remainingLength = end - offset;
@@ -221,11 +240,7 @@ final class ReplyBuffer {
                 chunk = channel.alloc().ioBuffer(capacity, MAX_CHUNK_BYTES);
             }
             int length = Math.min(remainingLength, chunk.maxWritableBytes());
-            if (source.hasArray()) {
-                chunk.writeBytes(source.array(), source.arrayOffset() + offset, length);
-            } else {
-                chunk.writeBytes(source.slice(offset, length));
-            }
+            chunk.writeBytes(source, offset, length);
             offset += length;
             if (chunk.maxWritableBytes() == 0) {
                 writeChunk();

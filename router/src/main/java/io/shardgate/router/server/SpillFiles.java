@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Unlinked temporary files for the replies and the input that the router can neither keep in memory nor drop. Thread-safe. */
+/**
+ * Unlinked, encrypted temporary files for the replies and the input that the router can neither keep in memory nor drop.
+ * Thread-safe.
+ */
 final class SpillFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpillFiles.class);
 
@@ -33,8 +36,10 @@ final class SpillFiles {
     final class Spill {
         private final Arena arena;
         private final ByteBuffer content;
+        private final SpillCipher cipher;
 
-        private Spill(Arena arena, ByteBuffer content) {
+        private Spill(Arena arena, ByteBuffer content, SpillCipher cipher) {
+            this.cipher = cipher;
             this.arena = arena;
             this.content = content;
         }
@@ -43,8 +48,8 @@ final class SpillFiles {
             return content.capacity();
         }
 
-        ByteBuffer getRange(int offset, int length) {
-            return content.slice(offset, length);
+        byte[] readBytes(int offset, int length) {
+            return cipher.transformBytes(content.slice(offset, length), offset);
         }
 
         void deleteFile() {
@@ -100,15 +105,20 @@ final class SpillFiles {
         }
         Path path = Files.createTempFile(directory, "shardgate-spill", null);
         try (FileChannel file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE)) {
+            SpillCipher cipher = new SpillCipher();
+            int fileOffset = 0;
             for (ByteBuffer range : ranges) {
                 for (int offset = range.position(); offset < range.limit(); ) {
-                    offset += file.write(range.slice(offset, Math.min(MAX_WRITE_BYTES, range.limit() - offset)));
+                    ByteBuffer part = range.slice(offset, Math.min(MAX_WRITE_BYTES, range.limit() - offset));
+                    int writtenBytes = file.write(ByteBuffer.wrap(cipher.transformBytes(part, fileOffset)));
+                    offset += writtenBytes;
+                    fileOffset += writtenBytes;
                 }
             }
             Arena arena = Arena.ofShared();
             return new Spill(
                     arena,
-                    file.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena).asByteBuffer());
+                    file.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena).asByteBuffer(), cipher);
         }
     }
 }

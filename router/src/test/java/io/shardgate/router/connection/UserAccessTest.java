@@ -66,9 +66,18 @@ class UserAccessTest {
     }
 
     @Test
-    void keepsAConnectionWhosePasswordIsRemoved() {
-        defineUser(false, "third");
-        assertThat(client.sendCommands("AUTH game second", "AUTH third", "PING"))
+    void closesAConnectionWhosePasswordIsRemovedEvenIfItReturns() {
+        defineUser(false, "first");
+        defineUser(false, "first", "second");
+        assertThat(client.sendCommands("GET b")).isEmpty();
+        assertThat(client.isClosed).isTrue();
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @Test
+    void keepsAConnectionWhenAnotherPasswordIsRemoved() {
+        defineUser(false, "second", "third");
+        assertThat(client.sendCommands("AUTH game first", "AUTH third", "PING"))
                 .matches("(-WRONGPASS .*\r\n){2}\\+PONG\r\n");
         assertThat(client.sendCommands("RESET", "PING")).contains("-NOAUTH");
         assertThat(client.sendCommands("HELLO 3 AUTH game third")).startsWith("%7");
