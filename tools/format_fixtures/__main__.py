@@ -8,17 +8,20 @@ import tempfile
 import zipfile
 from pathlib import Path
 
-from .cluster import ARCHIVE_DIRECTORY, Cluster
+from .cluster import Cluster
 from .content import Content
 from .scenarios import SCENARIOS, kill_while_converting
 
 INTERFACE = "interface"
 CONVERTING = "converting"
+# An earlier release creates these clusters, and their format level is never raised.
+LEVELS_BY_FIXTURE = {"level-3": 3, "level-4": 4}
 OMITTED_FIXTURES_BY_FORMAT = {
-    1: {"pools", "restarted", "archived", CONVERTING},
-    2: {"handoff-lost", "restarted", "archived"},
-    3: {"handoff-lost", "archived", CONVERTING},
-    4: {"handoff-lost", CONVERTING},
+    1: {"pools", "restarted", "archived", CONVERTING, *LEVELS_BY_FIXTURE},
+    2: {"handoff-lost", "restarted", "archived", *LEVELS_BY_FIXTURE},
+    3: {"handoff-lost", "archived", CONVERTING, *LEVELS_BY_FIXTURE},
+    4: {"handoff-lost", CONVERTING, *LEVELS_BY_FIXTURE},
+    5: {"handoff-lost", CONVERTING},
 }
 JSON_COMMANDS = (
     "cluster up --detach",
@@ -63,9 +66,9 @@ async def write_data(cluster: Cluster, name: str, launcher: Path, archive: zipfi
     expected = {"clusterId": cluster_id, "checks": content.checks}
     if content.archived_check_count:
         expected["archivedCheckCount"] = content.archived_check_count
-        for path in sorted(ARCHIVE_DIRECTORY.rglob("*")):
-            archive.write(path, "archive" / path.relative_to(ARCHIVE_DIRECTORY))
-        shutil.rmtree(ARCHIVE_DIRECTORY)
+        for path in sorted(cluster.archive_directory.rglob("*")):
+            archive.write(path, "archive" / path.relative_to(cluster.archive_directory))
+        shutil.rmtree(cluster.archive_directory)
     archive.writestr("expected.json", json.dumps(expected))
     for path in [cluster.directory / "launch.json", *sorted((cluster.directory / "data").rglob("*"))]:
         relative_path = path.relative_to(cluster.directory)
@@ -81,6 +84,8 @@ def write_fixtures() -> None:
     parser.add_argument("output_directory", type=Path)
     names = [*SCENARIOS, CONVERTING, INTERFACE]
     parser.add_argument("--format-1-checkout", type=Path, help="required if format_version is 2")
+    for level in LEVELS_BY_FIXTURE.values():
+        parser.add_argument(f"--format-{level}-checkout", type=Path, help="required if format_version is 5")
     parser.add_argument("--only", action="append", choices=names)
     arguments = parser.parse_args()
     format_version = arguments.format_version
@@ -95,8 +100,12 @@ def write_fixtures() -> None:
             cluster = Cluster(launcher, Path(directory), format_version)
             if name == CONVERTING:
                 cluster.launcher, cluster.format_version = arguments.format_1_checkout / "bin/shardgate", 1
+            if name in LEVELS_BY_FIXTURE:
+                cluster.launcher = getattr(arguments, f"format_{LEVELS_BY_FIXTURE[name]}_checkout") / "bin/shardgate"
             cluster.start_cluster("--pool eu=2" if name == "pools" else "")
             try:
+                if name in LEVELS_BY_FIXTURE:
+                    cluster.replace_release(launcher, LEVELS_BY_FIXTURE[name])
                 if name == INTERFACE:
                     write_interface(cluster, arguments.checkout, archive)
                 else:

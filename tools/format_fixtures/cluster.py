@@ -13,9 +13,7 @@ from typing import Any
 
 from promise_check.resp import Command, ErrorReply, Router
 
-BASE_PORTS_BY_FORMAT = {1: 10400, 2: 10500, 3: 10600, 4: 10700}
-# The data directories store the URL of their archive, so it has a fixed path.
-ARCHIVE_DIRECTORY = Path("/tmp/shardgate-fixture-archive")
+BASE_PORTS_BY_FORMAT = {1: 10400, 2: 10500, 3: 10600, 4: 10700, 5: 10800}
 WAIT_TIMEOUT_SECONDS = 90
 
 
@@ -37,6 +35,9 @@ class Cluster:
         self.directory = directory
         self.format_version = format_version
         self.base_port = BASE_PORTS_BY_FORMAT[format_version]
+        # The data directories store the URL of their archive, so it has a fixed path.
+        suffix = f"-{format_version}" if format_version > 4 else ""
+        self.archive_directory = Path(f"/tmp/shardgate-fixture-archive{suffix}")
         self.router = Router(f"127.0.0.1:{self.base_port}", None, None, set())
 
     def run_command(self, command_line: str) -> Any:
@@ -49,6 +50,14 @@ class Cluster:
             f"cluster up --detach --groups 2 --shards 4 --base-port {self.base_port} --memory 5120MiB"
             f" --enable-fault-injection --request-id-retention 18000d {options}"
         )
+
+    def replace_release(self, launcher: Path, expected_level: int) -> None:
+        self.run_command("cluster down")
+        self.launcher = launcher
+        self.run_command("cluster up --detach")
+        level = self.run_command("status")["formatLevel"]
+        if level != expected_level:
+            raise ValueError(f"formatLevel={level}, expected {expected_level}")
 
     def find_pids(self, *node_id_prefixes: str) -> list[int]:
         pids = []

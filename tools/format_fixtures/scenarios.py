@@ -5,7 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from .cluster import ARCHIVE_DIRECTORY, Cluster, wait_until
+from .cluster import Cluster, wait_until
 from .content import (
     HASH_TAGS,
     SIBLING_HASH_TAG,
@@ -163,8 +163,8 @@ async def kill_with_backup(cluster: Cluster, content: Content) -> None:
     """Uses what format level 4 adds. The archive has them in its checkpoints and in its segments, and trades are open."""
     await content.write_trades_and_deadlines("checkpointed")
     await content.write_values(f"{SIBLING_HASH_TAG}:checkpointed:")
-    ARCHIVE_DIRECTORY.mkdir()
-    cluster.run_command(f"backup start --to {ARCHIVE_DIRECTORY.as_uri()} --interval 2s --retention 18000d")
+    cluster.archive_directory.mkdir()
+    cluster.run_command(f"backup start --to {cluster.archive_directory.as_uri()} --interval 2s --retention 18000d")
     await content.write_trades_and_deadlines("logged")
     cluster.run_command("split --shard 0")
     if (
@@ -220,4 +220,6 @@ SCENARIOS = {
     "pools": kill_with_pools,
     "restarted": kill_after_restart,
     "archived": kill_with_backup,
+    "level-3": kill_after_restart,
+    "level-4": kill_with_backup,
 }

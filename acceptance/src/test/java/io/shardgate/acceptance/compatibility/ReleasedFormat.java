@@ -12,7 +12,8 @@ enum ReleasedFormat {
     FORMAT_1("format-1", 10_400),
     FORMAT_2("format-2", 10_500),
     FORMAT_3("format-3", 10_600),
-    FORMAT_4("format-4", 10_700);
+    FORMAT_4("format-4", 10_700),
+    FORMAT_5("format-5", 10_800);
 
     /** The data directories hold their peers' addresses, so they run on the ports at which they were written. */
     final int basePort;
