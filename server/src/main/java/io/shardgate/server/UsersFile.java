@@ -115,7 +115,9 @@ final class UsersFile {
                 .map(line -> List.of(line.split(" ", -1)))
                 .filter(words -> words.getFirst().equals(definition.name()))
                 // A line that ends before its passwords is incomplete, and removes none.
-                .flatMap(words -> words.size() < 3 ? definition.passwords().stream() : words.stream().skip(1))
+                .flatMap(words -> words.size() < 3
+                        ? definition.passwords().stream()
+                        : words.stream().skip(1))
                 .collect(Collectors.toSet());
         return new Definition(
                 definition.name(),

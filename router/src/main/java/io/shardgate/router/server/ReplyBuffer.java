@@ -135,7 +135,10 @@ final class ReplyBuffer {
 
     /** Returns the ranges of the backlog that are in memory. No later call modifies them. */
     List<ByteBuffer> listSpillableRanges() {
-        return backlog.stream().filter(MemoryRange.class::isInstance).map(range -> ((MemoryRange) range).bytes()).toList();
+        return backlog.stream()
+                .filter(MemoryRange.class::isInstance)
+                .map(range -> ((MemoryRange) range).bytes())
+                .toList();
     }
 
     /** Takes ownership of {@code spill}, which has {@code ranges}, and uses it for those that are still in the backlog. */
@@ -216,7 +219,8 @@ final class ReplyBuffer {
                     int start = bytes.position() + backlogOffset;
                     copyBytes(bytes.array(), start, start + length);
                 }
-                case SpilledRange spilled -> copyBytes(spilled.spill().readBytes(spilled.offset() + backlogOffset, length), 0, length);
+                case SpilledRange spilled ->
+                    copyBytes(spilled.spill().readBytes(spilled.offset() + backlogOffset, length), 0, length);
             }
             remainingBytes -= length;
             backlogOffset += length;

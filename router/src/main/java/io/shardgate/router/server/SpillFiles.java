@@ -118,7 +118,8 @@ final class SpillFiles {
             Arena arena = Arena.ofShared();
             return new Spill(
                     arena,
-                    file.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena).asByteBuffer(), cipher);
+                    file.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena).asByteBuffer(),
+                    cipher);
         }
     }
 }

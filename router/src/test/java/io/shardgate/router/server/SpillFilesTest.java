@@ -12,7 +12,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SpillFilesTest {
-    private static final byte[] CONTENT = "player-1 has 500 gold;".repeat(10_000).getBytes(ISO_8859_1);
+    private static final byte[] CONTENT =
+            "player-1 has 500 gold;".repeat(10_000).getBytes(ISO_8859_1);
 
     @Test
     void returnsEveryRangeOfItsInput() {
@@ -33,7 +34,8 @@ class SpillFilesTest {
         assertThat(spills)
                 .extracting("content", ByteBuffer.class)
                 .doesNotHaveDuplicates()
-                .allSatisfy(mappedFile -> assertThat(ISO_8859_1.decode(mappedFile.duplicate()).toString())
+                .allSatisfy(mappedFile -> assertThat(
+                                ISO_8859_1.decode(mappedFile.duplicate()).toString())
                         .hasSize(CONTENT.length)
                         .doesNotContain("500 gold"));
         spills.forEach(SpillFiles.Spill::deleteFile);
@@ -42,7 +44,8 @@ class SpillFilesTest {
     private static SpillFiles.Spill spillContent() {
         FakeEnvironment environment = new FakeEnvironment(1);
         List<SpillFiles.Spill> spills = new ArrayList<>();
-        List<ByteBuffer> ranges = List.of(ByteBuffer.wrap(CONTENT, 0, 7), ByteBuffer.wrap(CONTENT, 7, CONTENT.length - 7));
+        List<ByteBuffer> ranges =
+                List.of(ByteBuffer.wrap(CONTENT, 0, 7), ByteBuffer.wrap(CONTENT, 7, CONTENT.length - 7));
         new SpillFiles(16 << 20).spillRanges(environment, ranges, spill -> spills.add(spill.orElseThrow()));
         environment.advanceMillis(1);
         return spills.getFirst();
