@@ -216,7 +216,7 @@ final class ReplyBuffer {
             int length = Math.min(remainingBytes, range.length() - backlogOffset);
             switch (range) {
                 case MemoryRange(ByteBuffer bytes) -> {
-                    int start = bytes.position() + backlogOffset;
+                    int start = bytes.arrayOffset() + bytes.position() + backlogOffset;
                     copyBytes(bytes.array(), start, start + length);
                 }
                 case SpilledRange spilled ->
