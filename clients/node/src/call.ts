@@ -12,7 +12,7 @@ import {
 import { findSuggestedTime, generateRequestId, type RequestIdClock } from "./request-ids.js";
 import { encodeBulkStrings, type Reply } from "./resp.js";
 import type { SessionEntries } from "./session-entries.js";
-import { NO_SEQUENCE, SUMMARY_ID, widenIfExact } from "./token.js";
+import { NO_SEQUENCE, SUMMARY_ID } from "./token.js";
 import { NO_SHARD, type Topology } from "./topology.js";
 
 const MAX_REPLACEMENT_COUNT = 3;
@@ -40,7 +40,6 @@ export class Call {
   private readonly sequence: bigint;
   /** The session's entries for the participants of a transaction, and its default entry, by shard ID. */
   private readonly participantEntries: Map<number, bigint> | undefined;
-  private hasSentParticipantEntries = false;
   private readonly defaultEntry: bigint;
   private readonly startSummary: bigint;
   private readonly isFresh: boolean;
@@ -78,12 +77,11 @@ export class Call {
   }
 
   /** Returns the CALL envelope and the command. */
-  encodeRequest(callId: number, nowMillis: number, supportsEntries: boolean): [string, string | Buffer] {
+  encodeRequest(callId: number, nowMillis: number): [string, string | Buffer] {
     const remainingMillis = Math.max(0, Math.floor(this.deadlineMillis - nowMillis));
-    this.hasSentParticipantEntries = supportsEntries;
     this.isFoldExact = false;
-    let sequenceText = `${supportsEntries ? this.sequence : widenIfExact(this.sequence)}`;
-    if (supportsEntries && this.participantEntries) {
+    let sequenceText = `${this.sequence}`;
+    if (this.participantEntries) {
       for (const [shardId, entry] of this.participantEntries) sequenceText += `,${shardId}=${entry}`;
     }
     // With an ID, a later attempt may get the late result of this read.
@@ -197,10 +195,9 @@ export class Call {
     else if (hasRevealedState) this.entries.foldEntry(shardId);
     if (encodedSequence !== NO_SEQUENCE) this.entries.recordReply(shardId, this.startSummary, this.defaultEntry);
     if (!dropsOtherEntries) return;
-    const sentEntries = this.hasSentParticipantEntries ? this.participantEntries : undefined;
     for (const [participantId, participantSequence] of this.participants ?? []) {
       if (participantId === SUMMARY_ID) this.entries.addSummary(participantSequence, shardId);
-      else this.entries.addParticipant(participantId, participantSequence, sentEntries?.get(participantId));
+      else this.entries.addParticipant(participantId, participantSequence, this.participantEntries?.get(participantId));
     }
     this.entries.invalidateOtherEntries(shardId, this.isFoldExact);
   }

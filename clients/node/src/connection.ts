@@ -9,8 +9,6 @@ import type { Topology } from "./topology.js";
 
 export const TIMER_INTERVAL_MILLIS = 50;
 const PROBE_INTERVAL_MILLIS = 30_000;
-/** The options that routers of the current release, of 0.3.0 and of 0.2.0 accept, beside those that all accept. */
-const OPTIONS_BY_RELEASE = [["TRANSACTIONS", "SPLITS", "ENTRIES"], ["TRANSACTIONS", "SPLITS"], []];
 
 export interface ConnectionListener {
   readonly settings: ResolvedSettings;
@@ -31,7 +29,6 @@ export class Connection {
 
   private readonly socket: net.Socket;
   private isAuthenticating = false;
-  private refusedHandshakeCount = 0;
   private isClosed = false;
   private nextCallId = 0;
   private output = "";
@@ -82,7 +79,7 @@ export class Connection {
   /** Buffers the call until flushOutput, and returns its approximate size. */
   writeCall(call: Call, nowMillis: number): number {
     const callId = this.nextCallId++;
-    const [envelope, body] = call.encodeRequest(callId, nowMillis, this.refusedHandshakeCount === 0);
+    const [envelope, body] = call.encodeRequest(callId, nowMillis);
     this.pendingCalls.set(callId, call);
     call.isAwaitingReply = true;
     call.lastRouter = this.router;
@@ -133,7 +130,6 @@ export class Connection {
   }
 
   private sendMultiplex(): void {
-    const laterOptions = OPTIONS_BY_RELEASE[this.refusedHandshakeCount] ?? [];
     this.sendCommand([
       "MULTIPLEX",
       "FRAGMENTS",
@@ -141,7 +137,9 @@ export class Connection {
       "POOLS",
       "CLIENT",
       this.listener.clientName,
-      ...laterOptions,
+      "TRANSACTIONS",
+      "SPLITS",
+      "ENTRIES",
     ]);
   }
 
@@ -152,7 +150,7 @@ export class Connection {
   private handleReply(reply: Reply): void {
     if (this.isClosed) return;
     if (reply instanceof Error) {
-      this.handleConnectionError(reply.message);
+      this.closeSocket(reply.message);
     } else if (this.isReady) {
       const [callId, encodedSequence, result = null] = decodeArray(reply);
       this.handleResult(decodeInteger(callId), decodeBigInt(encodedSequence), result);
@@ -163,17 +161,6 @@ export class Connection {
       this.listener.topology.readHandshake(reply);
       this.isReady = true;
       this.listener.handleReady();
-    }
-  }
-
-  /** A router of an earlier release refuses the later options. */
-  private handleConnectionError(errorText: string): void {
-    const hasEarlierRelease = this.refusedHandshakeCount < OPTIONS_BY_RELEASE.length - 1;
-    if (this.isReady || !hasEarlierRelease || !errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
-      this.closeSocket(errorText);
-    } else {
-      this.refusedHandshakeCount++;
-      this.sendMultiplex();
     }
   }
 

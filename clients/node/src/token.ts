@@ -29,7 +29,7 @@ export function foldSequence(sequence: bigint, isOpenEnded = true): bigint {
 }
 
 /** Returns the open-ended form of an exact entry, which earlier releases understand, and any other entry unchanged. */
-export function widenIfExact(sequence: bigint): bigint {
+function widenIfExact(sequence: bigint): bigint {
   return isExact(sequence) ? foldSequence(unfoldSequence(sequence)) : sequence;
 }
 

@@ -16,7 +16,7 @@ from ._errors import (
 )
 from ._request_ids import RequestIdClock, find_suggested_time, generate_request_id
 from ._session_entries import SessionEntries
-from ._token import NO_SEQUENCE, SUMMARY_ID, widen_if_exact
+from ._token import NO_SEQUENCE, SUMMARY_ID
 from ._topology import NO_SHARD, Topology
 
 _MAX_REPLACEMENT_COUNT = 3
@@ -76,7 +76,6 @@ class Call:
         if self._default_entry != NO_SEQUENCE:
             self._participant_entries[SUMMARY_ID] = self._default_entry
         self._start_summary = context.topology.start_summary
-        self._has_sent_participant_entries = False
         self._is_fresh = command.is_fresh or (self._sequence != NO_SEQUENCE and not entries.has_own_entry(shard_id))
         self._request_id = ""
         if command.is_write:
@@ -84,12 +83,11 @@ class Call:
             self._request_id = command.request_id or generate_request_id(clock.get_time_millis(shard_id))
         context.unfinished_calls[self] = None
 
-    def encode_request(self, call_id: int, now: float, supports_entries: bool) -> bytes:
+    def encode_request(self, call_id: int, now: float) -> bytes:
         remaining_millis = max(0, int((self.deadline - now) * 1000))
-        self._has_sent_participant_entries = supports_entries
         self._is_fold_exact = False
-        sequence = str(self._sequence if supports_entries else widen_if_exact(self._sequence))
-        if supports_entries and self._participant_entries:
+        sequence = str(self._sequence)
+        if self._participant_entries:
             sequence += "".join(f",{shard_id}={entry}" for shard_id, entry in self._participant_entries.items())
         if self.retry_count > 0 and not self._request_id:
             # With an ID, a later attempt may get the late result of this read.
@@ -189,10 +187,9 @@ class Call:
         if encoded_sequence != NO_SEQUENCE:
             self._entries.record_reply(shard_id, self._start_summary, self._default_entry)
         if drops_other_entries:
-            sent_entries = self._participant_entries if self._has_sent_participant_entries else {}
             for participant_id, entry in self._participants:
                 if participant_id == SUMMARY_ID:
                     self._entries.add_summary(entry, shard_id)
                 else:
-                    self._entries.add_participant(participant_id, entry, sent_entries.get(participant_id))
+                    self._entries.add_participant(participant_id, entry, self._participant_entries.get(participant_id))
             self._entries.invalidate_other_entries(shard_id, self._is_fold_exact)

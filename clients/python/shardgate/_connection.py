@@ -14,8 +14,7 @@ from ._topology import Topology
 
 TIMER_INTERVAL_SECONDS = 0.05
 _PROBE_INTERVAL_SECONDS = 30
-# The options that routers of the current release, of 0.3.0 and of 0.2.0 accept, beside those that all accept.
-_OPTIONS_BY_RELEASE = (("TRANSACTIONS", "SPLITS", "ENTRIES"), ("TRANSACTIONS", "SPLITS"), ())
+_MULTIPLEX_OPTIONS = ("FRAGMENTS", "DEADLINES", "POOLS", "TRANSACTIONS", "SPLITS", "ENTRIES")
 
 
 class ConnectionListener(Protocol):
@@ -43,7 +42,6 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._reader = Reader()
         self._is_authenticating = self._settings.password is not None
-        self._refused_handshake_count = 0
         self._is_writable = True
         self._is_closed = False
         self._next_call_id = 0
@@ -66,7 +64,7 @@ class Connection(asyncio.Protocol):
 
     def write_call(self, call: Call, now: float) -> int:
         """Buffers the call until flush_output, and returns its size."""
-        request = call.encode_request(self._next_call_id, now, self._refused_handshake_count == 0)
+        request = call.encode_request(self._next_call_id, now)
         self.pending_calls[self._next_call_id] = call
         self._next_call_id += 1
         call.is_awaiting_reply = True
@@ -150,10 +148,7 @@ class Connection(asyncio.Protocol):
             await self._connect_to_any(host, addresses[1:], port)
 
     def _send_multiplex(self) -> None:
-        later_options = _OPTIONS_BY_RELEASE[self._refused_handshake_count]
-        self._send_command(
-            "MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", self._listener.client_name, *later_options
-        )
+        self._send_command("MULTIPLEX", *_MULTIPLEX_OPTIONS, "CLIENT", self._listener.client_name)
 
     def _send_command(self, *arguments: Any) -> None:
         self._output.append(pack_command(arguments))
@@ -161,7 +156,7 @@ class Connection(asyncio.Protocol):
 
     def _handle_reply(self, reply: Any) -> None:
         if isinstance(reply, ReplyError):
-            self._handle_connection_error(str(reply))
+            self.close_socket(str(reply))
         elif isinstance(reply, PushNotification):
             self._handle_push(reply)
         elif self.is_ready:
@@ -173,15 +168,6 @@ class Connection(asyncio.Protocol):
             self._listener.topology.read_handshake(reply)
             self.is_ready = True
             self._listener.handle_ready()
-
-    def _handle_connection_error(self, error_text: str) -> None:
-        """A router of an earlier release refuses the later options."""
-        is_option_refused = error_text.startswith("ERR syntax error; expected MULTIPLEX")
-        if is_option_refused and not self.is_ready and self._refused_handshake_count < len(_OPTIONS_BY_RELEASE) - 1:
-            self._refused_handshake_count += 1
-            self._send_multiplex()
-        else:
-            self.close_socket(error_text)
 
     def _handle_push(self, push: list[Any]) -> None:
         if push[0] == b"shard":

@@ -81,7 +81,6 @@ final class Call<T extends @Nullable Object> {
     private final int invalidationCount;
     private byte[] requestId;
     private int replacementCount;
-    private volatile boolean hasSentParticipantEntries;
     private @Nullable Map<Integer, Long> participantSequences;
 
     /** The router has announced that its reply to the current attempt shows no transaction. */
@@ -184,7 +183,7 @@ final class Call<T extends @Nullable Object> {
     }
 
     /** {@code digits} is scratch space of at least 20 bytes. */
-    void encodeRequest(int callId, boolean supportsEntries, RespWriter output, byte[] digits) {
+    void encodeRequest(int callId,  RespWriter output, byte[] digits) {
         if (isFoldExact) {
             isFoldExact = false;
         }
@@ -193,14 +192,12 @@ final class Call<T extends @Nullable Object> {
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
         if (!participantEntries.isEmpty()) {
-            hasSentParticipantEntries = supportsEntries;
-        }
-        if (hasSentParticipantEntries) {
+            
             output.writeBulkString(participantEntries.entrySet().stream()
                     .map(entry -> entry.getKey() + "=" + entry.getValue())
                     .collect(Collectors.joining(",", sequence + ",", "")));
         } else {
-            writeDecimal(supportsEntries ? sequence : FoldedSequences.widenIfExact(sequence), output, digits);
+            writeDecimal(sequence, output, digits);
         }
         if (retryCount > 0 && requestId.length == 0) {
             // With an ID, a later attempt may get the late result of this read.
@@ -390,12 +387,11 @@ final class Call<T extends @Nullable Object> {
         }
         if (CallSequences.dropsOtherEntries(encodedSequence)) {
             if (participantSequences != null) {
-                Map<Integer, Long> sentEntries = hasSentParticipantEntries ? participantEntries : Map.of();
                 participantSequences.forEach((id, participantSequence) -> {
                     if (id == SessionSummaries.ENTRY_ID) {
                         entries.addSummary(participantSequence, entryShardId);
                     } else {
-                        entries.addParticipant(id, participantSequence, sentEntries.getOrDefault(id, NO_SEQUENCE));
+                        entries.addParticipant(id, participantSequence, participantEntries.getOrDefault(id, NO_SEQUENCE));
                     }
                 });
             }

@@ -17,9 +17,6 @@ final class RouterConnection extends RespConnection {
     private static final int NAMED_PUSH_ELEMENT_COUNT = 2;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** The options that routers of the current release, of 0.3.0 and of 0.2.0 accept, beside those that all accept. */
-    private static final List<List<String>> OPTIONS_BY_RELEASE =
-            List.of(List.of("TRANSACTIONS", "SPLITS", "ENTRIES"), List.of("TRANSACTIONS", "SPLITS"), List.of());
 
     private final CallDispatcher dispatcher;
     private final long routerTimeoutNanos;
@@ -37,7 +34,6 @@ final class RouterConnection extends RespConnection {
     private long fragmentBytes;
     private int pendingCount;
     private boolean isReady;
-    private int refusedHandshakeCount;
     private boolean isDraining;
     private boolean wasLastCallRefused;
     private boolean hasOwnReply;
@@ -112,7 +108,7 @@ final class RouterConnection extends RespConnection {
         int callId = freeIds[pendingCount++];
         callsById[callId] = call;
         call.lastConnection = this;
-        call.encodeRequest(callId, refusedHandshakeCount == 0, getOutput(), digits);
+        call.encodeRequest(callId,  getOutput(), digits);
         return getOutput().getSize();
     }
 
@@ -142,17 +138,14 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        List<String> arguments = new ArrayList<>(
-                List.of("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName));
-        arguments.addAll(OPTIONS_BY_RELEASE.get(refusedHandshakeCount));
-        sendCommand(arguments.toArray(String[]::new));
+        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName, "TRANSACTIONS", "SPLITS", "ENTRIES");
     }
 
     @Override
     protected void handleReply(RespReplyParser reply) {
         hasProgressed = true;
         if (reply.isError()) {
-            handleConnectionError(reply.readError());
+            closeConnection(reply.readError());
             return;
         }
         boolean isPush = reply.isPush();
@@ -185,18 +178,6 @@ final class RouterConnection extends RespConnection {
             call.completeCall(newSequence, reply);
         } else {
             dispatcher.handleCallError(call, errorText, newSequence);
-        }
-    }
-
-    /** A router of an earlier release refuses the later options. */
-    private void handleConnectionError(String errorText) {
-        if (!isReady
-                && refusedHandshakeCount < OPTIONS_BY_RELEASE.size() - 1
-                && errorText.startsWith("ERR syntax error; expected MULTIPLEX")) {
-            refusedHandshakeCount++;
-            handleOpen();
-        } else {
-            closeConnection(errorText);
         }
     }
 

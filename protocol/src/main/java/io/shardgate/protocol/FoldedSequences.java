@@ -2,8 +2,8 @@ package io.shardgate.protocol;
 
 /**
  * Entries that no longer tell how new a read must be, but still detect a forced recovery. A session folds the entries that may precede a
- * transaction. A router folds those of a client that keeps one sequence for all descendants of a root shard, as the Java client of release
- * 0.2.0 does. Each read with a folded entry is fresh.
+ * transaction. A router folds those of a client without {@code SPLITS}, which keeps one sequence for all descendants of a root
+ * shard. Each read with a folded entry is fresh.
  *
  * <p>Invariant: a shard refuses an entry if a forced recovery has lost a write for which it stands. An <em>exact</em> entry stands for the
  * writes up to its sequence, like an unfolded one. An <em>open-ended</em> entry also stands for unknown later ones, so it never rises, and
@@ -25,23 +25,12 @@ public final class FoldedSequences {
     /** The value covers every write that the session has made or seen in the shard. No node and no token's text has this kind. */
     private static final long EXACT_KIND = 0x52;
 
-    /** The value is a part of the cluster ID. The client could not send its entry, so it may be any that the cluster has issued. */
-    private static final long UNREPORTED_KIND = 0x53;
 
     private FoldedSequences() {}
 
-    /** Returns the open-ended entry that a shard refuses after each forced recovery in the cluster {@code clusterId}, but not after a restore. */
-    public static long createUnreportedEntry(long clusterId) {
-        return UNREPORTED_KIND << KIND_SHIFT | (clusterId & VALUE_MASK);
-    }
-
-    public static boolean isUnreported(long sequence) {
-        return getKind(sequence) == UNREPORTED_KIND;
-    }
-
     /** Returns whether the entry is open-ended, and its value is not a sequence. */
     public static boolean lacksSequence(long sequence) {
-        return getKind(sequence) == TIME_KIND || isUnreported(sequence);
+        return getKind(sequence) == TIME_KIND ;
     }
 
     /** Returns the entry of a session that has sent {@code sequence} to a child while no later recovery could precede {@code timeMillis}. */
@@ -96,7 +85,7 @@ public final class FoldedSequences {
         return getKind(sequence) == SEQUENCE_KIND || isExact(sequence) ? sequence & VALUE_MASK : sequence;
     }
 
-    /** Returns the entry as a router sends it. An open-ended one is negative, because a node of release 0.2.0 would refuse it as too high. */
+    /** Returns the entry as a router sends it. An open-ended one is negative. */
     public static long encodeForNode(long sequence) {
         return isOpenEnded(sequence) ? sequence | Long.MIN_VALUE : unfoldSequence(sequence);
     }
@@ -129,10 +118,7 @@ public final class FoldedSequences {
 
     /** Returns whether the session of {@code foldedSequence} began before a forced recovery. One without a time has the initial summary's. */
     public static boolean precedesRecovery(
-            long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis, long recoveryClusterId) {
-        if (isUnreported(foldedSequence)) {
-            return recoveryClusterId != 0 && ((foldedSequence ^ recoveryClusterId) & VALUE_MASK) == 0;
-        }
+            long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis) {
         long timeMillis = Math.max(SessionSummaries.INITIAL, recoveryTimeMillis);
         return (foldedSequence & VALUE_MASK)
                 <= (getKind(foldedSequence) == TIME_KIND ? timeMillis : lastSkippedSequence);

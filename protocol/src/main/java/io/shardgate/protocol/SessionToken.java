@@ -116,16 +116,6 @@ public final class SessionToken {
                 .withSummary(FoldedSequences.unfoldSequence(token.readVarint(token.skipVarint(HEADER_LENGTH))));
     }
 
-    /** Returns whether a token holds a folded entry for each of {@code shardIds} and their ancestors. */
-    public static boolean canHoldEntries(List<Integer> shardIds) {
-        return shardIds.stream()
-                        .flatMapToInt(ShardIds::streamPath)
-                        .distinct()
-                        .map(shardId -> getVarintLength(shardId) + 1 + MAX_VARINT_LENGTH)
-                        .sum()
-                <= MAX_ENTRIES_LENGTH;
-    }
-
     public long getSummary() {
         return summary;
     }

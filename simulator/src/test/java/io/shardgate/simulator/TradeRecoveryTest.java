@@ -314,7 +314,7 @@ class TradeRecoveryTest extends RecoveryFixture {
         disconnectRouterFromCoordinators();
         loseParticipantPart();
 
-        runCall(EARLIER_HANDSHAKE + " ENTRIES", "-1 1  GETREPLY " + otherKey + " trade");
+        runCall(PLAIN_HANDSHAKE + " ENTRIES", "-1 1  GETREPLY " + otherKey + " trade");
 
         assertThat(formatParticipantPushes())
                 .endsWith(SessionSummaries.ENTRY_ID + ", " + SessionSummaries.INITIAL + "]]");

@@ -254,7 +254,7 @@ final class MultiplexedCalls {
             }
             return;
         } catch (CommandException error) {
-            writeReply(callId, findUnchangedEntry(arrival), RespWriter.encodeError(error.getMessage()));
+            writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(error.getMessage()));
             return;
         }
         if (isClosed && !request.command().isWrite()) {
@@ -267,23 +267,6 @@ final class MultiplexedCalls {
         PendingCall call = new PendingCall(arrival, request);
         countCall(1, call.requestBytes);
         router.submitRequest(request, call);
-    }
-
-    /**
-     * Returns the entry of a call that is refused as invalid, because a client of 0.3.0 discards its own after such an error without a
-     * sequence. A client never unfolds a folded entry that it gets back, so one that keeps its own gets none.
-     */
-    private long findUnchangedEntry(Arrival arrival) {
-        if (arrival.arguments().length <= getCommandIndex()) {
-            return NO_SEQUENCE;
-        }
-        try {
-            long sequence = CallEntries.parseEntries(arrival.arguments()[2], supportsEntries, router.getClusterId())
-                    .sequence();
-            return Math.max(NO_SEQUENCE, supportsEntries ? FoldedSequences.discardIfFolded(sequence) : sequence);
-        } catch (CommandException _) {
-            return NO_SEQUENCE;
-        }
     }
 
     /** Adds a call to the connection's counts, or with {@code sign} -1 removes it. */
@@ -359,7 +342,6 @@ final class MultiplexedCalls {
                 client.getClientHash(),
                 clientDeadlineNanos,
                 entries.participantEntries(),
-                !supportsEntries,
                 supportsEntries && requestId != null && !command.isWrite() ? parseReadId(requestId) : 0);
     }
 

@@ -28,9 +28,6 @@ final class RequestErrors {
             "not executed, because the shard's group is out of disk space; delete data, move shards or enlarge the volumes");
     private static final CallResult BAD_TOKEN =
             CallResult.createError(Status.BADTOKEN, "the token is ahead of the shard; use NEW");
-    private static final CallResult UNREPORTED_ENTRY = CallResult.createError(
-            Status.BADTOKEN,
-            "a participant's shard has had a forced recovery, and the call lacks the session's entry for it; upgrade the client library, or send MULTIPLEX ENTRIES");
     static final CallResult REFUSED_ID_TIME = CallResult.createError(
             Status.TIMEOUT, "the shard refused the request ID's time after a send with an unknown outcome");
 
@@ -84,7 +81,7 @@ final class RequestErrors {
     static @Nullable CallResult findFinalError(RefusalReason reason, RoutedRequest request) {
         return switch (reason) {
             case BAD_TOKEN ->
-                FoldedSequences.isUnreported(request.shardRequest.tokenSequence()) ? UNREPORTED_ENTRY : BAD_TOKEN;
+                BAD_TOKEN;
             case THROTTLED -> request.isOrdered ? null : THROTTLED;
             case NO_SPACE -> NO_SPACE;
             default -> null;

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param clientDeadlineNanos the time after which the client no longer waits, at most {@code deadlineNanos}. The request is
  *     not started later, but no promise depends on that
  * @param participantEntries the session's entries for the other slots of a transaction, or null if it has none
- * @param hasUnreportedEntries whether the client has no way to send those entries
  * @param readId see {@link io.shardgate.core.message.DataMessage.DataRequest}
  */
 public record ShardRequest(
@@ -36,7 +35,7 @@ public record ShardRequest(
         int clientHash,
         long clientDeadlineNanos,
         @Nullable SessionToken participantEntries,
-        boolean hasUnreportedEntries,
+        
         long readId) {
     public ShardRequest {
         // The session's entry does not cover a write whose reply was lost.
@@ -67,9 +66,7 @@ public record ShardRequest(
                 origin,
                 clientHash,
                 clientDeadlineNanos,
-                null,
-                false,
-                0);
+                null, 0);
     }
 
     /** Returns a fresh read or a write of the router itself. */

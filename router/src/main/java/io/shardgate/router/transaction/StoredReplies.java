@@ -36,12 +36,6 @@ final class StoredReplies {
     private static final CallResult UNKNOWN_POOL =
             CallResult.createError(Status.TIMEOUT, "the router does not know the pool of a transaction's participant");
 
-    private static final CallResult LOST_PART = CallResult.createError(
-            Status.BADTOKEN,
-            "a forced recovery has lost a part of the stored transaction; upgrade the client library, or send MULTIPLEX ENTRIES");
-
-    private static final CallResult UNCONFIRMED_PART = CallResult.createError(
-            Status.TIMEOUT, "a participant of the stored transaction has not confirmed its part");
 
     private final TransactionContext context;
     private final BiConsumer<Long, Runnable> poolRefresher;
@@ -74,17 +68,7 @@ final class StoredReplies {
         if (Arrays.equals(votesRead.reply(), RespValues.NULL)) {
             return result;
         }
-        return votesRead.isError() ? votesRead : addAllShards(result).withSummary(SessionSummaries.UNKNOWN_SHARDS);
-    }
-
-    /** A library of release 0.3.0 ignores the summary. In a larger cluster, these entries would evict those of the session's own writes. */
-    private CallResult addAllShards(CallResult result) {
-        List<Integer> shardIds = context.routes().getPools().listShardIds();
-        return SessionToken.canHoldEntries(shardIds)
-                ? result.asTransactionResult(shardIds.stream()
-                        .map(shardId -> new CallResult(Status.DUPLICATE, RespValues.NULL, 0, 0, shardId))
-                        .toList())
-                : result;
+        return votesRead.isError() ? votesRead : result.withSummary(SessionSummaries.UNKNOWN_SHARDS);
     }
 
     /** {@code fallback} runs instead of {@code callback} if the record's votes are unknown. It gets the result of a fresh read of the home. */
@@ -140,10 +124,6 @@ final class StoredReplies {
         PartResults.collectResults(
                 votes.size(), (receiver, index) -> checkPart(request, votes.get(index), receiver), checks -> {
                     boolean isChecked = checks.stream().noneMatch(CallResult::isError);
-                    if (!isChecked && request.hasUnreportedEntries()) {
-                        callback.accept(selectRefusal(request, checks));
-                        return;
-                    }
                     List<CallResult> parts = IntStream.range(0, votes.size())
                             .mapToObj(index -> checks.get(index).isError()
                                     ? createUncheckedPart(request, votes.get(index))
@@ -162,17 +142,11 @@ final class StoredReplies {
                 });
     }
 
-    /** An entry without a sequence would lower the vote to 0. A client without {@code ENTRIES} keeps its own entry instead of the vote. */
+    /** An entry without a sequence would lower the vote to 0. */
     private boolean isCheckRequired(ShardRequest request, List<StoredVote> votes) {
         return context.routes().hasHadRecovery()
-                || request.hasUnreportedEntries()
+                
                 || votes.stream().anyMatch(vote -> FoldedSequences.lacksSequence(findEntry(request, vote)));
-    }
-
-    /** A client would take {@code BADTOKEN} for the proof that its transaction was not applied. */
-    private static CallResult selectRefusal(ShardRequest request, List<CallResult> checks) {
-        boolean isLost = checks.stream().anyMatch(check -> check.status() == Status.BADTOKEN);
-        return isLost && request.command().type() != CommandType.TXN ? LOST_PART : UNCONFIRMED_PART;
     }
 
     /** Returns the shard's current sequence if it accepts the vote and the entry, because it refuses an older open-ended entry; or an error. */
@@ -184,9 +158,7 @@ final class StoredReplies {
         byte[] key = requireNonNull(findPool(vote)).createKey(vote.slot());
         // This read waits for no lock.
         DataCommand read = CommitCommands.createVotesRead(key, key);
-        long deadlineNanos = request.hasUnreportedEntries()
-                ? request.deadlineNanos()
-                : context.environment().getNanoTime() + CHECK_TIMEOUT_NANOS;
+        long deadlineNanos =  context.environment().getNanoTime() + CHECK_TIMEOUT_NANOS;
         PartResults.collectResults(
                 entries.length,
                 (receiver, index) -> context.submitter()

@@ -92,11 +92,7 @@ record TransactionContext(
         if (pools.computeClusterSlot(key) == pools.computeClusterSlot(homeKey)) {
             return transaction.tokenSequence();
         }
-        int shardId = computeShardId(key);
-        if (transaction.hasUnreportedEntries() && shardId != computeShardId(homeKey)) {
-            return FoldedSequences.createUnreportedEntry(routes.getClusterId());
-        }
-        return findParticipantEntry(transaction, shardId, Slots.computeSlot(key));
+        return findParticipantEntry(transaction, computeShardId(key), Slots.computeSlot(key));
     }
 
     long findParticipantEntry(ShardRequest transaction, int shardId, int slot) {

@@ -36,7 +36,7 @@ public final class Session {
 
     private String token = SessionToken.NEW;
     private boolean isMultiplexed;
-    private boolean isReleasedClient;
+    private boolean isPlainClient;
 
     public Session(Players players) {
         this.players = players;
@@ -52,8 +52,8 @@ public final class Session {
     }
 
     /** Makes CALL keep one entry for all descendants of a root shard. */
-    void setReleasedClient(boolean isReleasedClient) {
-        this.isReleasedClient = isReleasedClient;
+    void setPlainClient(boolean isPlainClient) {
+        this.isPlainClient = isPlainClient;
     }
 
     /**
@@ -286,7 +286,7 @@ public final class Session {
     private void sendCall(RouterHost router, Request request, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
         // The client of release 0.2.0 cannot import the entry of a child.
-        boolean isFolding = isReleasedClient
+        boolean isFolding = isPlainClient
                 && entries.findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) == SessionToken.NO_SEQUENCE;
         // The router's own errors return the sent entry and announce no shard, so the token's splits count too.
         int knownShardId = ShardIds.streamPath(players.findSmallestShardId(request.player))

@@ -42,7 +42,7 @@ final class TradeSession {
                 random,
                 random.nextBoolean()
                         ? Client.TOKENS
-                        : random.chooseElement(List.of(Client.TOKENS_AND_CALLS, Client.RELEASED)));
+                        : random.chooseElement(List.of(Client.TOKENS_AND_CALLS, Client.PLAIN_CALLS)));
     }
 
     TradeSession(SeededRandom random, Client client) {
@@ -64,7 +64,7 @@ final class TradeSession {
 
     /** {@code requestId} is empty for a read, and {@code home} has the command's first key. */
     void sendCommand(RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
-        if (client == Client.RELEASED) {
+        if (client == Client.PLAIN_CALLS) {
             long sequence = sequencesByRootId.getOrDefault(home.shardId, SessionToken.NO_SEQUENCE);
             RouterConnection.sendCall(
                     router,

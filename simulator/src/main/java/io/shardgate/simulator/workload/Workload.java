@@ -156,7 +156,7 @@ public final class Workload {
             session.fillToken(random);
         }
         session.setMultiplexed(random.nextBoolean(0.3));
-        session.setReleasedClient(!cluster.getSplitShardIds().isEmpty() && random.nextBoolean());
+        session.setPlainClient(!cluster.getSplitShardIds().isEmpty() && random.nextBoolean());
         if (!idleSessions.isEmpty() && random.nextBoolean(0.05)) {
             Session other = random.chooseElement(idleSessions);
             session.sendMerge(chooseRouter(), other, reply -> endSessionOperation(session, player, "merge", reply));

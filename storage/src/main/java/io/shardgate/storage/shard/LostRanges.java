@@ -32,7 +32,7 @@ public final class LostRanges implements LostHistory {
             return ranges.stream()
                     .anyMatch(range -> !range.isRestart()
                             && FoldedSequences.precedesRecovery(
-                                    sequence, range.last(), range.recoveryTimeMillis(), range.clusterId()));
+                                    sequence, range.last(), range.recoveryTimeMillis()));
         }
         for (int i = ranges.size() - 1;
                 i >= 0 && sequence > 0 && sequence <= ranges.get(i).last();

@@ -42,18 +42,18 @@ class EarlierClientTest extends RecoveryFixture {
     void tradeWithoutEntriesIsRefusedAfterALostWriteOnItsParticipant() {
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(survivor);
-        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 lost INCR " + key).getElement(2))
+        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 lost INCR " + key).getElement(2))
                 .hasToString("1");
         recoverFrom(survivor, lag);
 
-        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2))
+        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2))
                 .as("the trade of a session with a lost write")
                 .matches(reply ->
                         reply.hasErrorPrefix("BADTOKEN") && reply.getText().contains("upgrade the client"));
-        assertThat(runCall(EARLIER_HANDSHAKE + " ENTRIES", "-1 0 trade " + formatTrade())
+        assertThat(runCall(PLAIN_HANDSHAKE + " ENTRIES", "-1 0 trade " + formatTrade())
                         .getElement(2))
                 .hasToString("[1, [OK, OK]]");
-        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 reversed TXN 2 GET " + key + " 2 GET " + otherKey)
+        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 reversed TXN 2 GET " + key + " 2 GET " + otherKey)
                         .getElement(2))
                 .hasToString("[1, [traded, traded]]");
     }
@@ -66,7 +66,7 @@ class EarlierClientTest extends RecoveryFixture {
         runCall("MULTIPLEX POOLS", "-1 0 trade " + formatTrade());
 
         for (int readIndex = 0; readIndex < 10; readIndex++) {
-            assertThat(runCall(EARLIER_HANDSHAKE, entry + " 0  GET " + key).getElement(2))
+            assertThat(runCall(PLAIN_HANDSHAKE, entry + " 0  GET " + key).getElement(2))
                     .hasToString("traded");
         }
     }
@@ -78,7 +78,7 @@ class EarlierClientTest extends RecoveryFixture {
         loseWrite(this::incrementCounter);
 
         assertThat(readWithSummary(startSummary).getText()).startsWith("BADTOKEN");
-        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0  GET " + key).getElement(2).isNull())
+        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0  GET " + key).getElement(2).isNull())
                 .as("the read of a new session")
                 .isTrue();
     }
@@ -117,14 +117,14 @@ class EarlierClientTest extends RecoveryFixture {
 
     /** Returns the reply after the trade's parts have been resolved. */
     private String runTrade() {
-        Reply reply = runCall(EARLIER_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2);
+        Reply reply = runCall(PLAIN_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2);
         assertThat(reply).hasToString("[1, [OK, OK]]");
         scenario.runForMillis(2_000);
         return reply.toString();
     }
 
     private Reply runLookup(String commandName) {
-        return runCall(EARLIER_HANDSHAKE, "-1 1  " + commandName + " " + otherKey + " trade")
+        return runCall(PLAIN_HANDSHAKE, "-1 1  " + commandName + " " + otherKey + " trade")
                 .getElement(2);
     }
 
@@ -161,7 +161,7 @@ class EarlierClientTest extends RecoveryFixture {
         assertWriteIsLostAndRefused(merged);
 
         long entry = FoldedSequences.widenIfExact(parseToken(merged).getSequence(0));
-        return runCall(EARLIER_HANDSHAKE, entry + " 1  GET " + key).getElement(2);
+        return runCall(PLAIN_HANDSHAKE, entry + " 1  GET " + key).getElement(2);
     }
 
     @Test
