@@ -7,7 +7,7 @@ import { createParser, type Reply } from "../src/resp.js";
 export const CLUSTER_ID_WITH_POOLS = 0x7000n << 48n;
 
 /** Answers the handshake, and passes each CALL to the test. */
-export async function startFakeRouter(context: TestContext, credentials = "game secret", refusedOption = "none") {
+export async function startFakeRouter(context: TestContext, credentials = "game secret") {
   const events = new EventEmitter();
   const calls = on(events, "call");
   let lastSocket: net.Socket | undefined;
@@ -17,7 +17,6 @@ export async function startFakeRouter(context: TestContext, credentials = "game 
       const [name, ...operands] = decodeArray(request).map(String);
       if (name === "CALL") events.emit("call", ...operands);
       else if (name === "AUTH") socket.write(operands.join(" ") === credentials ? "+OK\r\n" : "-WRONGPASS refused\r\n");
-      else if (operands.includes(refusedOption)) socket.write("-ERR syntax error; expected MULTIPLEX\r\n");
       else socket.write(`*3\r\n:${CLUSTER_ID_WITH_POOLS}\r\n:2\r\n*0\r\n`);
     };
     socket.on("data", createParser(handleRequest, handleRequest)).on("error", () => socket.destroy());

@@ -23,7 +23,7 @@ function parseEntries(text: string): Map<number, bigint> {
 }
 
 async function runScenario(context: TestContext, lines: string[]): Promise<void> {
-  const router = await startFakeRouter(context, undefined, /^refuse (.*)/.exec(lines[0] ?? "")?.[1]);
+  const router = await startFakeRouter(context);
   const client = await connectToCluster({
     routers: [router.address],
     callTimeoutMillis: 120_000,
@@ -63,7 +63,7 @@ async function runScenario(context: TestContext, lines: string[]): Promise<void>
     else if (action === "entries") {
       assert.deepEqual(parseToken(CLUSTER_ID_WITH_POOLS, session.exportToken()), parseEntries(line), line);
     } else if (action === "expect") assert.equal(await outcomes.get(name), operands.join(" "), line);
-    else assert.match(line, /^(node|token|refuse) /);
+    else assert.match(line, /^(node|token) /);
   }
 }
 

@@ -16,7 +16,6 @@ class FakeRouter:
 
     address: str
     writer: asyncio.StreamWriter
-    refused_option: str | None = None
 
     def __init__(self, credentials: str) -> None:
         self._credentials = credentials
@@ -38,8 +37,6 @@ class FakeRouter:
                         writer.write(
                             b"+OK\r\n" if " ".join(operands) == self._credentials else b"-WRONGPASS refused\r\n"
                         )
-                    elif self.refused_option in operands:
-                        writer.write(b"-ERR syntax error; expected MULTIPLEX\r\n")
                     else:
                         writer.write(b"*3\r\n:%d\r\n:2\r\n*0\r\n" % CLUSTER_ID_WITH_POOLS)
 

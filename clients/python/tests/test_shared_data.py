@@ -51,8 +51,6 @@ class SharedDataTest(FakeRouterTestCase):
 
     async def run_scenario(self, lines: list[str]) -> None:
         router = await self.start_router()
-        if lines[0].startswith("refuse "):
-            router.refused_option = lines.pop(0).split(" ")[1]
         client = await self.connect_client(router)
         session = client.create_session()
         outcomes: dict[str, asyncio.Task[object]] = {}

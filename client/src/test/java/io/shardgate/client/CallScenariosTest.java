@@ -53,9 +53,6 @@ class CallScenariosTest extends FakeRouterFixture {
         FakeRouter router = startRouter();
         router.clusterId = CLUSTER_ID_WITH_POOLS;
         router.shardCount = 2;
-        if (lines.get(0).startsWith("refuse ")) {
-            router.refusedOption = lines.get(0).substring("refuse ".length());
-        }
         ShardgateClient client = connectClient(createSettings(router));
         Session session = client.createSession();
         for (String line : lines) {
@@ -66,7 +63,7 @@ class CallScenariosTest extends FakeRouterFixture {
                 case "entries" -> assertThat(formatEntries(session)).isEqualTo(line);
                 case "push" -> FakeRouter.sendText(socket, words.get(1));
                 case "disconnect" -> socket.close();
-                case "node", "token", "refuse" -> {}
+                case "node", "token" -> {}
                 default -> runCallStep(session, words);
             }
         }

@@ -21,7 +21,6 @@ final class FakeRouter implements AutoCloseable {
     volatile long clusterId = 77;
     volatile int shardCount = SHARD_COUNT;
     volatile String password;
-    volatile String refusedOption = "none";
 
     private final ServerSocket serverSocket;
     private final Thread acceptor;
@@ -118,8 +117,6 @@ final class FakeRouter implements AutoCloseable {
                         sendText(socket, isAuthenticated ? "+OK\r\n" : "-WRONGPASS invalid password\r\n");
                     } else if (!isAuthenticated) {
                         sendText(socket, "-NOAUTH Authentication required.\r\n");
-                    } else if (arguments.get(0).equals("MULTIPLEX") && arguments.contains(refusedOption)) {
-                        sendText(socket, "-ERR syntax error; expected MULTIPLEX\r\n");
                     } else if (arguments.get(0).equals("MULTIPLEX")) {
                         sendText(socket, "*3\r\n:" + clusterId + "\r\n:" + shardCount + "\r\n*0\r\n");
                     } else {

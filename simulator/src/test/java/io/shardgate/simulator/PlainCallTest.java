@@ -17,12 +17,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Sends the calls of the client libraries of earlier releases. */
-class EarlierClientTest extends RecoveryFixture {
+/** Sends calls without {@code ENTRIES}, and tokens that a client of that mode has exported. */
+class PlainCallTest extends RecoveryFixture {
     private final String otherKey =
             scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
 
-    EarlierClientTest() {
+    PlainCallTest() {
         super(2, 2);
     }
 
@@ -39,26 +39,17 @@ class EarlierClientTest extends RecoveryFixture {
     }
 
     @Test
-    void tradeWithoutEntriesIsRefusedAfterALostWriteOnItsParticipant() {
-        StorageHost survivor = scenario.getAsyncFollower(0);
-        Fault lag = stopReplicationTo(survivor);
-        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 lost INCR " + key).getElement(2))
-                .hasToString("1");
-        recoverFrom(survivor, lag);
+void tradeIsRefusedAfterALostWriteOnlyWithTheEntryOfItsShard() {
+long lostEntry = getSequence(loseWrite(this::incrementCounter));
 
-        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2))
-                .as("the trade of a session with a lost write")
-                .matches(reply ->
-                        reply.hasErrorPrefix("BADTOKEN") && reply.getText().contains("upgrade the client"));
-        assertThat(runCall(PLAIN_HANDSHAKE + " ENTRIES", "-1 0 trade " + formatTrade())
-                        .getElement(2))
-                .hasToString("[1, [OK, OK]]");
-        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 reversed TXN 2 GET " + key + " 2 GET " + otherKey)
-                        .getElement(2))
-                .hasToString("[1, [traded, traded]]");
-    }
+assertThat(runCall(PLAIN_HANDSHAKE, lostEntry + " 0 refused TXN 2 INCR " + key + " 2 INCR " + otherKey).getElement(2))
+.matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+assertThat(runCall(PLAIN_HANDSHAKE + " ENTRIES", "-1,0=" + lostEntry + " 0 trade " + formatTrade()).getElement(2))
+.matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2)).hasToString("[1, [OK, OK]]");
+}
 
-    /** A library of 0.3.0 has imported the token of the other test. */
+/** Another client has imported the token of the other test. */
     @Test
     void entryFromAClientWithoutTransactionsCoversItsTradeInACall() {
         long entry = getNewEntry(runCall("MULTIPLEX POOLS", "-1 0 first SET " + key + " old"));
@@ -71,7 +62,7 @@ class EarlierClientTest extends RecoveryFixture {
         }
     }
 
-    /** A library of 0.3.0 sends the same call whether it has evicted the entry of a lost write or never had one, so only a summary is safe. */
+    /** A client without {@code ENTRIES} sends the same call whether it has evicted the entry of a lost write or never had one, so only a summary is safe. */
     @Test
     void callWithoutAnEntryIsRefusedAfterALostWriteOnlyWithASummary() {
         long startSummary = scenario.router.getRouter().getStartSummary();
@@ -83,58 +74,13 @@ class EarlierClientTest extends RecoveryFixture {
                 .isTrue();
     }
 
-    /** A library of 0.3.0 ignores the pushed vote of a participant for which it has an entry, even one from after the recovery. */
-    @ParameterizedTest
-    @ValueSource(strings = {"GETREPLY", "CANCELREQUEST"})
-    void lookupOfATradeWithALostPartIsRefused(String commandName) {
-        loseWrite(this::runTrade);
-
-        assertThat(runLookup(commandName).toString()).startsWith("-BADTOKEN").contains("upgrade the client");
-    }
-
-    @Test
-    void lookupOfATradeWithALostPartIsRefusedByARouterThatMissedTheRecovery() {
-        disconnectRouterFromCoordinators();
-        loseWrite(this::runTrade);
-
-        assertThat(runLookup("GETREPLY").toString()).startsWith("-BADTOKEN");
-    }
-
-    @Test
-    void lookupOfATradeWaitsForItsParticipant() {
-        runTrade();
-        recoverFrom(scenario.getAsyncFollower(0), () -> {});
-        scenario.cluster.waitUntilHealthy();
-        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
-        members.forEach(StorageHost::killProcess);
-        assertThat(runLookup("GETREPLY").toString()).startsWith("-TIMEOUT");
-
-        members.forEach(StorageHost::startProcess);
-        scenario.cluster.waitUntilHealthy();
-
-        assertThat(runLookup("GETREPLY").toString()).contains("[1, [OK, OK]]");
-    }
-
-    /** Returns the reply after the trade's parts have been resolved. */
-    private String runTrade() {
-        Reply reply = runCall(PLAIN_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2);
-        assertThat(reply).hasToString("[1, [OK, OK]]");
-        scenario.runForMillis(2_000);
-        return reply.toString();
-    }
-
-    private Reply runLookup(String commandName) {
-        return runCall(PLAIN_HANDSHAKE, "-1 1  " + commandName + " " + otherKey + " trade")
-                .getElement(2);
-    }
-
     @Test
     void lostWriteIsRefusedAfterAMergeWithAnUnfoldedSummary() {
         assertThat(readLostWriteAfterMerge(LongUnaryOperator.identity()))
                 .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
     }
 
-    /** After a trade, a library of 0.3.0 folds the summary like any entry. */
+    /** After a trade, a client without {@code ENTRIES} folds the summary like any entry. */
     @Test
     void lostWriteIsRefusedAfterAMergeWithAFoldedSummary() {
         assertThat(readLostWriteAfterMerge(FoldedSequences::foldSequence))

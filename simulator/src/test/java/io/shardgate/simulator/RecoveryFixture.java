@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 
 /** A cluster with one counter in shard 0, whose groups lose disks and are recovered. */
 abstract class RecoveryFixture {
-    /** The handshake of the libraries of release 0.3.0, without the options that do not concern entries. */
+    /** The handshake of a client that sends no entries of participants, and no summary. */
     static final String PLAIN_HANDSHAKE = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
 
     private static final long FLUSH_DELAY_MILLIS = 15_000;

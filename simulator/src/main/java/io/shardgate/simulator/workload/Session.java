@@ -285,7 +285,7 @@ public final class Session {
     /** Sends the shard's entry in place of the token, and raises it by the reply, as the client library does. */
     private void sendCall(RouterHost router, Request request, Consumer<Reply> callback) {
         SessionToken entries = SessionToken.parseToken(token.getBytes(StandardCharsets.US_ASCII));
-        // The client of release 0.2.0 cannot import the entry of a child.
+        // A client without SPLITS cannot import the entry of a child.
         boolean isFolding = isPlainClient
                 && entries.findMaxSequence(shardId -> !ShardIds.isRoot(shardId)) == SessionToken.NO_SEQUENCE;
         // The router's own errors return the sent entry and announce no shard, so the token's splits count too.

@@ -21,7 +21,7 @@ final class TradeSession {
         /** Its {@code CALL} carries one entry and records no participants, so it cannot detect every forced recovery. */
         TOKENS_AND_CALLS,
         /** It sends neither {@code TRANSACTIONS} nor {@code SPLITS}. */
-        RELEASED
+        PLAIN_CALLS
     }
 
     final BitSet seenTrades = new BitSet();
@@ -32,7 +32,7 @@ final class TradeSession {
     private final SeededRandom random;
     private final Client client;
 
-    /** The highest reply of each root shard, which the Java client of release 0.2.0 keeps in place of a token. */
+    /** The highest reply of each root shard, which a plain client keeps in place of a token. */
     private final Map<Integer, Long> sequencesByRootId = new HashMap<>();
 
     private String token = SessionToken.NEW;
