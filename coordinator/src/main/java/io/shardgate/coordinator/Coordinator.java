@@ -271,11 +271,6 @@ public final class Coordinator implements StateMachine {
         }
 
         @Override
-        public boolean supportsWriteWitness(String candidateId) {
-            return ElectionCandidate.parseName(candidateId).maxFormatLevel() >= FormatLevels.WRITE_WITNESSES;
-        }
-
-        @Override
         public void handleCandidates(List<String> newCandidateIds) {
             candidates =
                     newCandidateIds.stream().map(ElectionCandidate::parseName).toList();

@@ -98,7 +98,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final RecoveryService recovery;
     private final ReceiptService receipts;
     private final BackupService backup;
-    private final StatusReporter reporter;
+    private final FormatLevelGate levelGate;
+private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
     private final Peer self;
     /** Present exactly while the node is a serving primary. */
@@ -134,7 +135,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.pools = new PoolUpdater(data, roles);
         this.recovery = new RecoveryService(context, data, roles);
         this.receipts = new ReceiptService(context, data, roles, requests);
-        this.reporter = new StatusReporter(context, data, roles);
+        this.levelGate = new FormatLevelGate(data);
+this.reporter = new StatusReporter(context, data, roles, levelGate);
         this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
@@ -281,7 +283,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case JoinGrant grant -> roles.handleJoinGrant(grant);
             case JoinRefusal refusal -> handleJoinRefusal(refusal);
             case Fence fence -> roles.handleFence(sender, fence);
-            case Appoint appoint -> roles.handleAppoint(appoint);
+            case Appoint appoint when levelGate.admitAppointment(appoint) -> roles.handleAppoint(appoint);
             case PrepareSwitchover prepare
             when moves != null && prepare.term() == data.member().getTerm() -> {
                 requests.holdWrites();
@@ -322,9 +324,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private void adoptFormatLevel(int formatLevel) {
         FormatLevels.checkSupported(
                 "the cluster", formatLevel, context.environment().getMaxFormatLevel());
-        Primary primary = roles.findServingPrimary();
-        if (primary != null) {
-            primary.raiseFormatLevel(formatLevel);
+        if (levelGate.recordClusterLevel(formatLevel)) {
+coordinator.requestHeartbeat(true);
+}
+Primary primary = roles.findServingPrimary(); if (primary != null) { primary.raiseFormatLevel(formatLevel);
         }
     }
 

@@ -33,14 +33,16 @@ final class StatusReporter {
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
+private final FormatLevelGate levelGate;
     private final Map<Integer, Long> reportedReadCounts = new HashMap<>();
     private final Map<Integer, Long> reportedScannedKeyCounts = new HashMap<>();
     private @Nullable LogPosition shardBase;
 
-    StatusReporter(NodeContext context, MemberData data, RoleManager roles) {
+    StatusReporter(NodeContext context, MemberData data, RoleManager roles, FormatLevelGate levelGate) {
         this.context = context;
         this.data = data;
         this.roles = roles;
+this.levelGate = levelGate;
         Metrics metrics = context.getMetrics();
         metrics.registerGauge("shardgate_unapplied_entries", "Entries logged but not applied", this::countUnapplied);
         metrics.registerGauge(
@@ -120,7 +122,7 @@ final class StatusReporter {
                 includesShards || !member.hasJoined() ? listStoredShardIds() : null,
                 storeHealth,
                 data.state().getFormatLevel(),
-                context.environment().getMaxFormatLevel(),
+                levelGate.isWaiting() ? 0 : context.environment().getMaxFormatLevel(),
                 context.environment().getLocation(),
                 context.space().describeCapacity(),
                 data.log().getDurableIndex(),

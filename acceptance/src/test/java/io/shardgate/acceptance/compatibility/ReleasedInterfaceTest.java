@@ -57,7 +57,7 @@ class ReleasedInterfaceTest {
     }
 
     @Test
-    void releasedJavaClientWorks() {
+void releasedJavaClientWorks() {
         String classPath = Stream.concat(
                         Stream.of(releaseDirectory + "/*"),
                         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))

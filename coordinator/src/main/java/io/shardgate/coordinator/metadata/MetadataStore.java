@@ -40,11 +40,6 @@ public interface MetadataStore {
             return getCandidateId();
         }
 
-        /** Returns whether the release of the candidate {@code candidateId} runs a {@link WriteWitness}. */
-        default boolean supportsWriteWitness(String candidateId) {
-            return true;
-        }
-
         /** Lists the processes that take part in the election. A store without that list never calls it. */
         void handleCandidates(List<String> candidateIds);
 

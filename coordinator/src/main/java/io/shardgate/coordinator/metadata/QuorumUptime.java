@@ -8,8 +8,7 @@ import java.util.List;
  * coordinators may have run on other hosts, and begun an epoch that their former records do not show.
  *
  * @param id 0 for the first interval of an epoch, and otherwise random
- * @param processIds the {@link WriteWitness#processId}s of which a majority must record each write, with 0 for a vacancy. Without write
- *     witnesses, the {@link RestartWitness#getProcessWitnessId}s from some time before the write
+ * @param processIds the {@link WriteWitness#processId}s of which a majority must record each write, with 0 for a vacancy
  * @param formerProcessIds the preceding list while the list changes, of which a majority must record it too; otherwise empty
  */
 public record QuorumUptime(

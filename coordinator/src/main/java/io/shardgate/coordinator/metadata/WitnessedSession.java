@@ -42,7 +42,7 @@ public final class WitnessedSession {
     private long deadlineMillis = NO_DEADLINE;
 
     /**
-     * @param stored the session's last read or write. Without listed witnesses, other evidence must show that its epoch continues
+     * @param stored the session's last read or write. Without listed witnesses, this election must have begun its epoch
      * @param idSupplier returns random numbers that are not 0
      */
     public WitnessedSession(MetadataEpoch stored, int coordinatorCount, LongSupplier idSupplier) {
@@ -51,7 +51,7 @@ public final class WitnessedSession {
         isFencing = stored.hasWriteWitnesses();
         WitnessRequest request = isFencing ? requireNonNull(stored.request()) : WitnessRequest.INITIAL;
         epoch = new MetadataEpoch(
-                stored.id(), stored.witnessIds(), request.createFence(idSupplier.getAsLong()), stored.uptime());
+                stored.id(), request.createFence(idSupplier.getAsLong()), stored.uptime());
     }
 
     public static boolean isApplicable(int formatLevel, int coordinatorCount) {
@@ -63,7 +63,7 @@ public final class WitnessedSession {
      * {@link Step#PROCEED}, a majority of the witnesses has left the epoch of any later metadata, which therefore cannot continue.
      */
     public static WitnessedSession createReset(int coordinatorCount, LongSupplier idSupplier) {
-        return new WitnessedSession(new MetadataEpoch(idSupplier.getAsLong(), List.of()), coordinatorCount, idSupplier);
+        return new WitnessedSession(new MetadataEpoch(idSupplier.getAsLong()), coordinatorCount, idSupplier);
     }
 
     public MetadataEpoch getEpoch() {
@@ -200,15 +200,13 @@ public final class WitnessedSession {
         }
         isFencing = false;
         return prepareEpoch(new MetadataEpoch(
-                idSupplier.getAsLong(),
-                List.of(),
-                WitnessRequest.INITIAL.createFence(idSupplier.getAsLong()),
+                idSupplier.getAsLong(), WitnessRequest.INITIAL.createFence(idSupplier.getAsLong()),
                 QuorumUptime.INITIAL));
     }
 
     private Step prepareWrite(List<Long> witnessIds, List<Long> formerWitnessIds, QuorumUptime uptime) {
         return prepareEpoch(new MetadataEpoch(
-                epoch.id(), List.of(), getRequest().createWrite(witnessIds, formerWitnessIds), uptime));
+                epoch.id(), getRequest().createWrite(witnessIds, formerWitnessIds), uptime));
     }
 
     private Step prepareEpoch(MetadataEpoch next) {

@@ -28,17 +28,15 @@ import org.apache.zookeeper.server.persistence.Util;
 final class DurableSnapshotLog extends FileTxnSnapLog {
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
-    private final Consumer<DurableProgress> progressListener;
     private boolean isClosed;
 
     /** Includes the appended transactions, so it is written only after they are synced. */
     private DurableProgress progress;
 
-    DurableSnapshotLog(Path directory, DurableProgress progress, Consumer<DurableProgress> progressListener)
+    DurableSnapshotLog(Path directory, DurableProgress progress)
             throws IOException {
         super(directory.toFile(), directory.toFile());
         this.progress = progress;
-        this.progressListener = progressListener;
     }
 
     /**
@@ -172,7 +170,6 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
             throw new IOException("cannot sync the files in " + directory + ": " + e.getCause(), e.getCause());
         }
         Files.move(replacement.join(), progressFile, StandardCopyOption.ATOMIC_MOVE);
-        progressListener.accept(progress);
     }
 
     /** Returns once no write is in progress. */

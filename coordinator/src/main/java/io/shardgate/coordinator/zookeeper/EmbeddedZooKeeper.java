@@ -61,14 +61,13 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     EmbeddedZooKeeper(
             ZooKeeperSettings settings,
             Ensemble ensemble,
-            DurableProgress progress,
-            Consumer<DurableProgress> progressListener)
+            DurableProgress progress)
             throws IOException {
         this.settings = settings;
         this.directory = EnsembleFile.getDirectory(settings.dataDirectory());
         QuorumPeerConfig config = createConfig(ensemble);
         ZooKeeperSecurity.configureSasl(settings);
-        files = new DurableSnapshotLog(directory, progress, progressListener);
+        files = new DurableSnapshotLog(directory, progress);
         try {
             peer = new Launcher(files, EnsembleMember.getAdvertisedMember(settings)).launchPeer(config);
         } catch (CompletionException e) {

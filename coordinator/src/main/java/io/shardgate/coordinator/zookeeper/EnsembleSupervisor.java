@@ -99,35 +99,6 @@ final class EnsembleSupervisor implements AutoCloseable {
         return requireNonNull(continuity);
     }
 
-    EpochWitnesses createEpochWitnesses(ToLongFunction<MemberReport> idGetter) {
-        return new EpochWitnesses(
-                () -> getRecentWitnessIds(idGetter),
-                (address, callback) -> queryWitnessId(address, idGetter, callback));
-    }
-
-    /** Returns the last witness IDs of the current members, by address. */
-    Map<String, Long> getRecentWitnessIds(ToLongFunction<MemberReport> idGetter) {
-        Ensemble current = ensemble;
-        MemberReports startedPeers = peers;
-        if (startedPeers == null) {
-            return Map.of();
-        }
-        // A slow member must stay listed: its old ID is safe, because only a new answer counts.
-        return Stream.concat(Stream.of(getReport()), startedPeers.listLastReports().stream())
-                .filter(report -> report.ensemble().equals(current)
-                        && !report.isWaitingToJoin()
-                        && idGetter.applyAsLong(report) != 0)
-                .collect(Collectors.toMap(MemberReport::address, idGetter::applyAsLong, (own, _) -> own));
-    }
-
-    private void queryWitnessId(String address, ToLongFunction<MemberReport> idGetter, LongConsumer callback) {
-        if (address.equals(settings.advertisedAddress())) {
-            callback.accept(idGetter.applyAsLong(getReport()));
-        } else {
-            requireNonNull(peers).queryWitnessId(address, idGetter, callback);
-        }
-    }
-
     /** Returns whether a quorum of members with intact data and working disks remains without the one at {@code address}. */
     boolean hasQuorumWithout(String address) {
         return hasQuorumWithout(address, Long.MAX_VALUE);
@@ -160,8 +131,8 @@ final class EnsembleSupervisor implements AutoCloseable {
         DatabaseRecovery.Database database = recoverDatabase(recovery);
         hasPosition = hasPosition || database.tree() != null;
         try (watchdog;
-                MemberContinuity opened = new MemberContinuity(settings, database);
-                MemberReports startedPeers = new MemberReports(settings, opened.witness, this::getReport)) {
+                MemberContinuity opened = new MemberContinuity(settings);
+                MemberReports startedPeers = new MemberReports(settings,  this::getReport)) {
             continuity = opened;
             peers = startedPeers;
             watchdog.startChecks();
@@ -255,7 +226,7 @@ final class EnsembleSupervisor implements AutoCloseable {
     /** Returns when the server has stopped, which takes until a blocked disk works again. */
     private void runServer(DurableProgress progress) throws IOException, InterruptedException {
         try (EmbeddedZooKeeper started =
-                new EmbeddedZooKeeper(settings, ensemble, progress, requireNonNull(continuity)::recordProgress)) {
+                new EmbeddedZooKeeper(settings, ensemble, progress)) {
             server = started;
             firstStart.countDown();
             while (findLaterEnsemble() == null) {
@@ -325,7 +296,6 @@ final class EnsembleSupervisor implements AutoCloseable {
         }
         Ensemble committed = committedEnsemble;
         MemberReports startedPeers = peers;
-        MemberContinuity opened = continuity;
         return new MemberReport(
                 nodeId,
                 settings.advertisedAddress(),
@@ -334,9 +304,7 @@ final class EnsembleSupervisor implements AutoCloseable {
                 hasPosition ? 0 : joinId,
                 watchdog.getDelayMillis(),
                 committed != null && committed.isLaterVersionOf(ensemble) ? committed : ensemble,
-                startedPeers == null ? List.of() : startedPeers.listCallerAddresses(),
-                opened == null ? 0 : opened.witness.getWitnessId(),
-                opened == null ? 0 : opened.witness.getProcessWitnessId());
+                startedPeers == null ? List.of() : startedPeers.listCallerAddresses());
     }
 
     private void awaitCurrentWrite() {

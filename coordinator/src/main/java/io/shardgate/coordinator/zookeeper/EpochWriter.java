@@ -7,6 +7,7 @@ import io.shardgate.coordinator.metadata.MetadataEpoch;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.metadata.WitnessedSession;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -17,53 +18,49 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes one election's writes part of a {@link MetadataEpoch}: through a {@link WitnessedSession} where that applies, and otherwise with
- * {@link EpochWitnesses}. After a method has returned false or thrown, the session must be discarded.
+ * Makes one election's writes part of a {@link MetadataEpoch}: through a {@link WitnessedSession} where that
+ * applies. Any other election begins an epoch. After a method has returned false or thrown, the session must be discarded.
  */
 final class EpochWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(EpochWriter.class);
 
-    private final ZooKeeper handle;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+private final ZooKeeper handle;
     private final FencedSession session;
-    private final EpochWitnesses epochWitnesses;
-    private final @Nullable EpochWitnesses processWitnesses;
     private final @Nullable WitnessChannel channel;
     private final int coordinatorCount;
     private final BooleanSupplier isLeader;
     private @Nullable WitnessedSession witnessedSession;
 
-    /**
-     * @param processWitnesses null if no restarted process continues {@code epochWitnesses}
-     * @param channel null if {@code coordinatorCount} is too small for it
-     */
+    /** {@code channel} is null if {@code coordinatorCount} is too small for it. */
     EpochWriter(
             ZooKeeper handle,
             FencedSession session,
-            EpochWitnesses epochWitnesses,
-            @Nullable EpochWitnesses processWitnesses,
+            
             @Nullable WitnessChannel channel,
             int coordinatorCount,
             BooleanSupplier isLeader) {
         this.handle = handle;
         this.session = session;
-        this.epochWitnesses = epochWitnesses;
-        this.processWitnesses = processWitnesses;
         this.channel = channel;
         this.coordinatorCount = coordinatorCount;
         this.isLeader = isLeader;
     }
 
-    /** Stores the epoch of an election that has read {@code contents}. A candidate of an earlier release runs no write witness. */
-    boolean selectEpoch(Map<String, byte[]> contents, int restartQuorumSize, boolean hasEarlierCandidate)
+    static long createRandomId() {
+return RANDOM.nextLong(1, Long.MAX_VALUE);
+}
+
+/** Stores the epoch of an election that has read {@code contents}. */
+    boolean selectEpoch(Map<String, byte[]> contents)
             throws KeeperException, InterruptedException {
         MetadataEpoch stored = session.getStoredEpoch();
         if (!stored.hasWriteWitnesses() || !needsWitnesses(contents)) {
-            long selectedId = epochWitnesses.selectEpochId(stored, restartQuorumSize);
-            if (selectedId != stored.id() && mayPrecedeUpgrade(contents) && !hasEarlierCandidate && !resetWitnesses()) {
-                return false;
-            }
-            long uptimeId = selectedId != stored.id() ? 0 : selectUptimeId(stored, restartQuorumSize);
-            session.writeEpoch(describeEpoch(selectedId, uptimeId));
+            if (mayPrecedeUpgrade(contents) && !resetWitnesses()) {
+return false;
+}
+session.writeEpoch(new MetadataEpoch(createRandomId()));
         }
         if (!awaitEffect(contents)) {
             return false;
@@ -87,26 +84,7 @@ final class EpochWriter {
 
     /** Lists the witnesses that have started since the last call. */
     boolean updateWitnesses() throws KeeperException, InterruptedException {
-        if (witnessedSession == null) {
-            MetadataEpoch stored = session.getStoredEpoch();
-            session.writeEpoch(describeEpoch(stored.id(), stored.getUptime().id()));
-        }
         return awaitEffect(Map.of());
-    }
-
-    private long selectUptimeId(MetadataEpoch stored, int quorumSize) throws InterruptedException {
-        return processWitnesses == null
-                ? stored.getUptime().id()
-                : processWitnesses.selectEpochId(stored.getUptimeAsEpoch(), quorumSize);
-    }
-
-    private MetadataEpoch describeEpoch(long epochId, long uptimeId) {
-        return epochWitnesses
-                .describeEpoch(epochId)
-                .withUptime(
-                        processWitnesses == null
-                                ? new MetadataEpoch(uptimeId, List.of())
-                                : processWitnesses.describeEpoch(uptimeId));
     }
 
     private boolean mayPrecedeUpgrade(Map<String, byte[]> contents) {
@@ -117,7 +95,7 @@ final class EpochWriter {
         if (channel == null) {
             return true;
         }
-        WitnessedSession reset = WitnessedSession.createReset(coordinatorCount, EpochWitnesses::createRandomId);
+        WitnessedSession reset = WitnessedSession.createReset(coordinatorCount, EpochWriter::createRandomId);
         channel.beginWriting(handle);
         session.writeEpoch(reset.getEpoch());
         return followSteps(reset, channel);
@@ -133,7 +111,7 @@ final class EpochWriter {
         if (witnessedSession == null && needsWitnesses(storedEntries)) {
             requireNonNull(channel).beginWriting(handle);
             witnessedSession =
-                    new WitnessedSession(session.getStoredEpoch(), coordinatorCount, EpochWitnesses::createRandomId);
+                    new WitnessedSession(session.getStoredEpoch(), coordinatorCount, EpochWriter::createRandomId);
             session.writeEpoch(witnessedSession.getEpoch());
         }
         return witnessedSession == null || followSteps(witnessedSession, requireNonNull(channel));

@@ -16,7 +16,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.zookeeper.common.QuorumX509Util;
 import org.apache.zookeeper.common.X509Exception;
@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks for and sends a {@link MemberReport}. A request is a version byte, a nonce and the caller's address, and a reply is
- * the report. Both have a MAC of the nonce and their content, under the cluster secret. The nonce begins with the caller's incarnation, so each
- * random nonce of release 0.2.0 counts as that of a restarted process.
+ * the report. Both have a MAC of the nonce and their content, under the cluster secret.
  *
  * <p>A release of format 2 may probe in plain text although the cluster uses TLS. Such a request has already exposed a MAC, so
  * it is answered, and permits plain requests to its sender until that answers with TLS.
@@ -41,9 +40,8 @@ final class HistoryProbe implements AutoCloseable {
     private static final int TIMEOUT_MILLIS = 1_000;
 
     private final ZooKeeperSettings settings;
-    private final long incarnation;
     private final Supplier<MemberReport> ownReport;
-    private final ObjLongConsumer<String> callerListener;
+    private final Consumer<String> callerListener;
     private final ServerSocket listener;
     private final QuorumX509Util tlsFactory = new QuorumX509Util();
     private final Set<String> plainTextCallers = ConcurrentHashMap.newKeySet();
@@ -51,15 +49,14 @@ final class HistoryProbe implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final Thread acceptor;
 
-    /** {@code callerListener} receives the address and the incarnation of each caller, before its answer. */
+    /** {@code callerListener} receives the address of each caller, before its answer. */
     HistoryProbe(
             ZooKeeperSettings settings,
-            long incarnation,
+            
             Supplier<MemberReport> ownReport,
-            ObjLongConsumer<String> callerListener)
+            Consumer<String> callerListener)
             throws IOException {
         this.settings = settings;
-        this.incarnation = incarnation;
         this.ownReport = ownReport;
         this.callerListener = callerListener;
         EnsembleMember self = EnsembleMember.getListeningMember(settings);
@@ -94,8 +91,6 @@ final class HistoryProbe implements AutoCloseable {
     private MemberReport exchangeMessages(Socket socket, String address) throws IOException {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
-        ByteBuffer.wrap(nonce)
-                .putLong(ownReport.get().history().hasDatabase() ? incarnation : RestartWitness.NON_VOTING_INCARNATION);
         try (socket) {
             socket.setTcpNoDelay(true);
             socket.connect(EnsembleMember.parseAddress(address).getProbeAddress(), TIMEOUT_MILLIS);
@@ -147,7 +142,7 @@ final class HistoryProbe implements AutoCloseable {
                 if (socket instanceof UnifiedSocket unified && unified.isPlaintextSocket()) {
                     plainTextCallers.add(callerAddress);
                 }
-                callerListener.accept(callerAddress, ByteBuffer.wrap(nonce).getLong());
+                callerListener.accept(callerAddress);
                 writeSigned(
                         new DataOutputStream(new BufferedOutputStream(socket.getOutputStream())),
                         "reply",

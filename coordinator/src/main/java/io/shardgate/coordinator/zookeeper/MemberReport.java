@@ -5,14 +5,12 @@ import io.shardgate.core.codec.Tag;
 import java.util.List;
 
 /**
- * A coordinator's answer to a {@link HistoryProbe}.
+ * A coordinator's answer to a {@link HistoryProbe}. Release 0.4.0 also sends the tags 72 and 920.
  *
  * @param joinId random while the process has an empty directory and waits for a position; otherwise 0
  * @param diskDelayMillis see {@link DiskWatchdog#getDelayMillis}
  * @param decidedEnsemble the newest list that is known to have committed, which the server may not use yet
  * @param callerAddresses the coordinators that probe this one. A new one need not know the elected one's address
- * @param witnessId see {@link io.shardgate.coordinator.metadata.RestartWitness}; 0 from release 0.2.0
- * @param processWitnessId the same for {@link io.shardgate.coordinator.metadata.QuorumUptime}; 0 from an earlier release
  */
 record MemberReport(
         @Tag(1) String nodeId,
@@ -22,9 +20,7 @@ record MemberReport(
         @Tag(5) long joinId,
         @Tag(6) long diskDelayMillis,
         @Tag(7) Ensemble decidedEnsemble,
-        @Tag(8) List<String> callerAddresses,
-        @Tag(72) long witnessId,
-        @Tag(920) long processWitnessId) {
+        @Tag(8) List<String> callerAddresses) {
     static final RecordCodec<MemberReport> CODEC = new RecordCodec<>(MemberReport.class);
 
     boolean isWaitingToJoin() {

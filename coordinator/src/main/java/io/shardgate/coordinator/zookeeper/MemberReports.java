@@ -34,7 +34,6 @@ final class MemberReports implements AutoCloseable {
 
     private final Supplier<MemberReport> ownReport;
     private final Map<String, Answer> answersByAddress = new ConcurrentHashMap<>();
-    private final Map<String, MemberReport> lastReportsByAddress = new ConcurrentHashMap<>();
     private final Map<String, Long> callNanosByAddress = new ConcurrentHashMap<>();
     private final Set<String> pendingAddresses = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -45,13 +44,10 @@ final class MemberReports implements AutoCloseable {
 
     private final HistoryProbe probe;
 
-    MemberReports(ZooKeeperSettings settings, RestartWitness witness, Supplier<MemberReport> ownReport)
+    MemberReports(ZooKeeperSettings settings,  Supplier<MemberReport> ownReport)
             throws IOException {
         this.ownReport = ownReport;
-        probe = new HistoryProbe(settings, witness.getIncarnation(), ownReport, (address, incarnation) -> {
-            witness.recordProbe(address, incarnation);
-            callNanosByAddress.put(address, System.nanoTime());
-        });
+        probe = new HistoryProbe(settings, ownReport, address -> callNanosByAddress.put(address, System.nanoTime()));
         var _ = timer.scheduleWithFixedDelay(this::queryPeers, 0, PROBE_INTERVAL_MILLIS, MILLISECONDS);
     }
 
@@ -61,11 +57,6 @@ final class MemberReports implements AutoCloseable {
                 .map(Answer::report)
                 .filter(Objects::nonNull)
                 .toList();
-    }
-
-    /** Returns the last report of each peer, whatever its age and the failures since. */
-    List<MemberReport> listLastReports() {
-        return List.copyOf(lastReportsByAddress.values());
     }
 
     /** Returns the reports from the addresses of {@code ensemble}, except those of an unrelated ensemble. */
@@ -96,25 +87,11 @@ final class MemberReports implements AutoCloseable {
         listMemberReports(own.ensemble()).forEach(member -> addresses.addAll(member.callerAddresses()));
         addresses.remove(own.address());
         answersByAddress.keySet().retainAll(addresses);
-        lastReportsByAddress.keySet().retainAll(addresses);
         for (String address : addresses) {
             if (pendingAddresses.add(address)) {
                 queryExecutor.execute(() -> queryPeer(address));
             }
         }
-    }
-
-    /** Starts a new query, and passes the ID that {@code idGetter} reads to {@code callback} on another thread; or 0 if it keeps failing. */
-    void queryWitnessId(String address, ToLongFunction<MemberReport> idGetter, LongConsumer callback) {
-        long deadlineNanos = System.nanoTime() + EpochWitnesses.QUERY_TIMEOUT_NANOS;
-        queryExecutor.execute(() -> {
-            MemberReport report = fetchAnswer(address).report();
-            while (report == null && deadlineNanos - System.nanoTime() > 0 && !queryExecutor.isShutdown()) {
-                LockSupport.parkNanos(MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS));
-                report = fetchAnswer(address).report();
-            }
-            callback.accept(report == null ? 0 : idGetter.applyAsLong(report));
-        });
     }
 
     @Override
@@ -136,7 +113,6 @@ final class MemberReports implements AutoCloseable {
         long queryNanos = System.nanoTime();
         try {
             MemberReport report = probe.queryReport(address);
-            lastReportsByAddress.put(address, report);
             return new Answer(
                     report, report.history() + " of " + report.ensemble().listAddresses(), queryNanos);
         } catch (IOException | RuntimeException e) {

@@ -127,7 +127,7 @@ final class WitnessChannel implements AutoCloseable {
     private void answerRequest(ZooKeeper handle) throws KeeperException, InterruptedException {
         byte[] stored = handle.getData(FencedSession.METADATA_PATH, requestWatcher, null);
         WriteWitness state =
-                ownState.recordEpoch(FencedSession.EPOCH_CODEC.decodeRecord(stored), EpochWitnesses.createRandomId());
+                ownState.recordEpoch(FencedSession.EPOCH_CODEC.decodeRecord(stored), EpochWriter.createRandomId());
         if (!state.equals(ownState)) {
             continuity.recordWriteWitness(state);
             ownState = state;

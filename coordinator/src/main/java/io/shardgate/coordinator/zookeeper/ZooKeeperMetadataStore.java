@@ -57,12 +57,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private @Nullable EnsembleSupervisor supervisor;
     private @Nullable MemberReplacer replacer;
 
-    // Only the worker uses these five. The connection witness watches only an external ensemble.
+    // Only the worker uses these three.
     private @Nullable WitnessChannel witnessChannel;
-    private final ConnectionWitness connectionWitness = new ConnectionWitness();
     private final SuccessorOffers offers = new SuccessorOffers();
     private Set<String> candidateNames = Set.of();
-    private boolean hasEarlierCandidate;
 
     private volatile @Nullable Thread worker;
     private volatile int sessionTimeoutMillis;
@@ -225,7 +223,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         try (AutoCloseable _ = prepareFiles();
                 EnsembleSupervisor server = supervisor;
                 MemberContinuity externalContinuity = server == null && hasWriteWitness()
-                        ? new MemberContinuity(settings, DatabaseRecovery.Database.EMPTY)
+                        ? new MemberContinuity(settings)
                         : null) {
             if (server != null) {
                 server.startServer();
@@ -279,10 +277,6 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
             formatEntry.start();
             while (!isClosed) {
-                if (supervisor == null) {
-                    connectionWitness.watchConnection(
-                            client.getZookeeperClient().getZooKeeper());
-                }
                 try (LeaderLatch latch = new LeaderLatch(client, ELECTION_PATH, listener.getCandidateId())) {
                     latch.start();
                     serveElections(client, latch, listener);
@@ -307,19 +301,15 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                             .map(result -> new String(((OpResult.GetDataResult) result).getData(), UTF_8))
                             .sorted()
                             .toList();
-            hasEarlierCandidate = !candidateIds.stream().allMatch(listener::supportsWriteWitness);
             postTask(() -> listener.handleCandidates(candidateIds));
         }
         candidateNames = names;
     }
 
-    /** Returns false if the latch stays without an election node, because Curator does not repeat a failed creation, or if that node is no witness. */
+    /** Returns false if the latch stays without an election node, because Curator does not repeat a failed creation. */
     private boolean awaitLeadership(CuratorFramework client, LeaderLatch latch) throws Exception {
         int missingCount = 0;
         while (!latch.await(1, TimeUnit.SECONDS)) {
-            if (isConnected && connectionWitness.hasDisconnected()) {
-                return false;
-            }
             String path = latch.getOurPath();
             if (isConnected) {
                 offers.updateOffer(
@@ -377,19 +367,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         Map<String, byte[]> contents = session.readAll();
         candidateNames = Set.of();
         reportCandidates(handle, listener);
-        if (supervisor == null && connectionWitness.mustYield(session.getStoredEpoch(), electionPath, candidateNames)) {
-            isResigning = true;
-            return;
-        }
-        EpochWitnesses witnesses = supervisor == null
-                ? connectionWitness.createEpochWitnesses(handle, electionPath, () -> candidateNames)
-                : supervisor.createEpochWitnesses(MemberReport::witnessId);
-        EpochWitnesses processWitnesses =
-                supervisor == null ? null : supervisor.createEpochWitnesses(MemberReport::processWitnessId);
         BooleanSupplier isLeader = () -> !isClosed && latch.hasLeadership() && electionPath.equals(latch.getOurPath());
         EpochWriter writer = new EpochWriter(
-                handle, session, witnesses, processWitnesses, witnessChannel, getCoordinatorCount(), isLeader);
-        if (!writer.selectEpoch(contents, ensemble == null ? 1 : ensemble.getQuorumSize(), hasEarlierCandidate)) {
+                handle, session,  witnessChannel, getCoordinatorCount(), isLeader);
+        if (!writer.selectEpoch(contents)) {
             return;
         }
         long epochId = session.getStoredEpoch().id();

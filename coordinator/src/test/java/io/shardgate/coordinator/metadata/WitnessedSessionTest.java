@@ -35,7 +35,7 @@ class WitnessedSessionTest {
 
     @Test
     void electionWaitsWithoutATimeoutForASecondWitness() {
-        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7, List.of())), 0, 1, 2);
+        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7)), 0, 1, 2);
         WitnessedSession session = createSession(stored);
         assertThat(selectStep(session, 0)).isEqualTo(Step.WAIT);
         nowMillis += 100 * WitnessedSession.TIMEOUT_MILLIS;
@@ -47,7 +47,7 @@ class WitnessedSessionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void electionBesideARebootedWitnessWaitsForTheThirdUntilItsTimeout(boolean hasThirdAnswered) {
-        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7, List.of())), 0, 1, 2);
+        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7)), 0, 1, 2);
         witnesses.set(1, WriteWitness.NONE);
         WitnessedSession session = createSession(stored);
         assertThat(selectStep(session, 0, 1)).isEqualTo(Step.WAIT);
@@ -62,7 +62,7 @@ class WitnessedSessionTest {
 
     @Test
     void electionBesideTwoRebootedWitnessesStartsAnEpochAtOnce() {
-        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7, List.of())), 0, 1, 2);
+        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7)), 0, 1, 2);
         witnesses.set(0, WriteWitness.NONE);
         witnesses.set(1, WriteWitness.NONE);
 
@@ -72,7 +72,7 @@ class WitnessedSessionTest {
     @Test
     void twoRebootedWitnessesOfFiveThatAnswerFirstEndNoEpoch() {
         witnesses.addAll(Collections.nCopies(2, WriteWitness.NONE));
-        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7, List.of())), 0, 1, 2, 3, 4);
+        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7)), 0, 1, 2, 3, 4);
         witnesses.set(0, WriteWitness.NONE);
         witnesses.set(1, WriteWitness.NONE);
         WitnessedSession session = createSession(stored);
@@ -87,7 +87,7 @@ class WitnessedSessionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void electionBesideARestartedProcessKeepsTheUptimeOnlyWithTheThird(boolean hasThirdAnswered) {
-        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7, List.of())), 0, 1, 2);
+        MetadataEpoch stored = completeSteps(createSession(new MetadataEpoch(7)), 0, 1, 2);
         witnesses.set(1, witnesses.get(1).beginProcess(11));
         WitnessedSession session = createSession(stored);
         List.of(0, 1).forEach(index -> witnesses.set(index, witnesses.get(index).recordEpoch(session.getEpoch(), 12)));
@@ -103,7 +103,7 @@ class WitnessedSessionTest {
     /** The third answer may be one that a restored store has brought back. */
     @Test
     void writerListsNoRestartedProcessWithoutAMajorityOfTheListedOnes() {
-        WitnessedSession session = createSession(new MetadataEpoch(7, List.of()));
+        WitnessedSession session = createSession(new MetadataEpoch(7));
         completeSteps(session, 0, 1, 2);
         witnesses.set(1, witnesses.get(1).beginProcess(11));
         assertThat(session.selectStep(witnesses, nowMillis)).isEqualTo(Step.STORE);
@@ -208,7 +208,7 @@ class WitnessedSessionTest {
             Session session = new Session();
             session.readEpochId = stored.epoch().id();
             session.rule = new WitnessedSession(
-                    stored.epoch().hasWriteWitnesses() ? stored.epoch() : new MetadataEpoch(createId(), List.of()),
+                    stored.epoch().hasWriteWitnesses() ? stored.epoch() : new MetadataEpoch(createId()),
                     COORDINATOR_COUNT,
                     this::createId);
             session.lastWrite = stored;

@@ -39,7 +39,7 @@ class DatabaseRecoveryTest {
 
     @BeforeEach
     void writeDatabase() throws IOException {
-        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY, _ -> {});
+        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY);
         DataTree tree = new DataTree();
         for (int epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
             if (epoch <= 2) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DurableSnapshotLogTest {
     @Test
     void savesSnapshotOnInterruptedThread(@TempDir Path directory) throws IOException {
-        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY, _ -> {});
+        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY);
         File snapshotFile;
         boolean isStillInterrupted;
         Thread.currentThread().interrupt();
@@ -35,7 +35,7 @@ class DurableSnapshotLogTest {
 
     @Test
     void savesAfterTruncationAndRefusesAfterCloseWithoutIoException(@TempDir Path directory) throws IOException {
-        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY, _ -> {});
+        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY);
         for (long zxid = 1; zxid <= 2; zxid++) {
             files.append(
                     new Request(1, 0, OpCode.error, new TxnHeader(1, 0, zxid, 0, OpCode.error), new ErrorTxn(0), zxid));

@@ -10,16 +10,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class EmbeddedWriteWitnessTest extends EnsembleTestBase {
     /** The empty member probes the other two before they have a quorum. */
-    @ParameterizedTest
-    @ValueSource(ints = {FormatLevels.COORDINATOR_CONTINUITY, FormatLevels.WRITE_WITNESSES})
-    void epochContinuesThroughARestartOfAllMembersOfWhichOneIsEmpty(int formatLevel) throws Exception {
+    @Test
+    void epochContinuesThroughARestartOfAllMembersOfWhichOneIsEmpty() throws Exception {
         List<TestCandidate> members = startEnsemble(null, null);
-        long formerEpoch = runWrites(3, elected -> elected.writeFormatLevel(formatLevel)).metadataEpoch;
-        if (formatLevel >= FormatLevels.WRITE_WITNESSES) {
-            awaitWriteWitnesses(members.getFirst().settings, List.of());
-        } else {
-            awaitStoredWitnesses();
-        }
+        long formerEpoch = runWrites(3, elected -> elected.writeFormatLevel(FormatLevels.WRITE_WITNESSES)).metadataEpoch;
+        awaitWriteWitnesses(members.getFirst().settings, List.of());
         members.forEach(this::stopCandidate);
 
         TestCandidate empty = startMember(2, 3, null, null);

@@ -28,6 +28,6 @@ class EnsembleAdmissionTest {
     }
 
     private static MemberReport createReport(String address, MemberHistory history, long joinId) {
-        return new MemberReport(address, address, ENSEMBLE, history, joinId, 0, ENSEMBLE, List.of(), 0, 0);
+        return new MemberReport(address, address, ENSEMBLE, history, joinId, 0, ENSEMBLE, List.of());
     }
 }

@@ -139,26 +139,6 @@ abstract class EnsembleTestBase {
         }
     }
 
-    /** Returns the elected member once it has stored the current witness IDs of all three. */
-    TestCandidate awaitStoredWitnesses() throws Exception {
-        try (CuratorFramework client = ZooKeeperClients.createClient(awaitElected(3).settings)) {
-            client.start();
-            createAwait()
-                    .ignoreExceptions()
-                    .during(Duration.ofMillis(500))
-                    .untilAsserted(() -> assertThat(FencedSession.EPOCH_CODEC
-                                    .decodeRecord(client.getData().forPath(FencedSession.METADATA_PATH))
-                                    .witnessIds())
-                            .containsExactlyInAnyOrderElementsOf(running.stream()
-                                    .map(member -> member.store
-                                            .getSupervisor()
-                                            .getRecentWitnessIds(MemberReport::witnessId)
-                                            .get(member.settings.advertisedAddress()))
-                                    .toList()));
-        }
-        return awaitElected(3);
-    }
-
     /** Waits until the store of {@code settings} lists three write witnesses that are not {@code formerIds}, and returns them. */
     static List<Long> awaitWriteWitnesses(ZooKeeperSettings settings, List<Long> formerIds) throws Exception {
         try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {

@@ -73,7 +73,7 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
             client.setData()
                     .forPath(
                             FencedSession.METADATA_PATH,
-                            FencedSession.EPOCH_CODEC.encodeRecord(new MetadataEpoch(7, List.of())));
+                            FencedSession.EPOCH_CODEC.encodeRecord(new MetadataEpoch(7)));
 
             TestCandidate alone = new TestCandidate(settings.getFirst());
             tenants.add(alone);
@@ -143,22 +143,6 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
 
             assertThat(awaitWriteWitnesses(writer.settings, formerIds)).containsAnyElementsOf(formerIds);
         }
-    }
-
-    @Test
-    void candidateWithoutItsConnectionYieldsOnlyToAListedOne() {
-        MetadataEpoch stored = new MetadataEpoch(
-                7, List.of(ConnectionWitness.computeWitnessId("first"), ConnectionWitness.computeWitnessId("second")));
-        ConnectionWitness witness = new ConnectionWitness();
-        assertThat(witness.mustYield(stored, "/first", Set.of("first", "second")))
-                .isFalse();
-        assertThat(witness.mustYield(stored, "/new", Set.of("new", "second"))).isTrue();
-
-        witness.process(null);
-
-        assertThat(witness.mustYield(stored, "/first", Set.of("first", "second")))
-                .isTrue();
-        assertThat(witness.mustYield(stored, "/first", Set.of("first", "new"))).isFalse();
     }
 
     /** Returns the elected tenant once it has listed all of them as write witnesses. */

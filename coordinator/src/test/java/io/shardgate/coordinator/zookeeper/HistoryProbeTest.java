@@ -25,8 +25,8 @@ class HistoryProbeTest {
         for (int i = 0; i < 200; i++) {
             Ensemble ensemble = Ensemble.createInitial(List.of(address));
             MemberReport report = new MemberReport(
-                    "a", address, ensemble, new MemberHistory(i % 2 == 0, i, true), 0, 0, ensemble, List.of(), i, 0);
-            try (HistoryProbe probe = new HistoryProbe(settings, 1, () -> report, (_, _) -> {})) {
+                    "a", address, ensemble, new MemberHistory(i % 2 == 0, i, true), 0, 0, ensemble, List.of());
+            try (HistoryProbe probe = new HistoryProbe(settings, () -> report, _ -> {})) {
                 // A query can time out on a loaded machine, and its caller then repeats it.
                 MemberReport answer = await().pollInSameThread()
                         .pollDelay(Duration.ZERO)

@@ -80,10 +80,8 @@ class ProbeTlsTest extends EnsembleTestBase {
                 0,
                 0,
                 ensemble,
-                List.of(),
-                0,
-                0);
-        return new HistoryProbe(settings, 1, () -> report, (callerAddress, _) -> callerAddresses.add(callerAddress));
+                List.of());
+        return new HistoryProbe(settings, () -> report, callerAddresses::add);
     }
 
     private String getAddress(int index) {

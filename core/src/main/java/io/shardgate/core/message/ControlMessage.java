@@ -43,7 +43,7 @@ public sealed interface ControlMessage extends Message {
      * @param storedShardIds the shards with a store in the data directory; present once a second, and until the join
      * @param storeHealth absent if no file of the node needs attention
      * @param formatLevel the level in the member's committed state
-     * @param maxFormatLevel the newest level that the process supports
+     * @param maxFormatLevel the newest level that the process supports, or 0 to ask only for the cluster's level
      * @param appliedIndex every entry up to it is committed and applied to its store
      * @param isLagging the verdict of the last {@link HeartbeatAck}, which a newly elected coordinator starts from
      * @param location the host, zone and region of the process

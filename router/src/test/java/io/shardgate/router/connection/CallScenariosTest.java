@@ -44,14 +44,10 @@ class CallScenariosTest {
                 .map(lines -> Named.of(lines[0], List.of(lines).subList(1, lines.length)));
     }
 
-    static Stream<Named<List<String>>> listSessionScenarios() throws IOException {
-        return listScenarios().filter(scenario -> !scenario.getPayload().contains("refuse ENTRIES"));
-    }
-
     @ParameterizedTest
     @MethodSource("listScenarios")
     void callFollowsTheScenario(List<String> lines) {
-        client.sendCommands("MULTIPLEX TRANSACTIONS SPLITS" + (lines.contains("refuse ENTRIES") ? "" : " ENTRIES"));
+        client.sendCommands("MULTIPLEX TRANSACTIONS SPLITS ENTRIES");
         String command = "";
         String sequence = "";
         List<String> participantFields = new ArrayList<>();
@@ -80,7 +76,7 @@ class CallScenariosTest {
     }
 
     @ParameterizedTest
-    @MethodSource("listSessionScenarios")
+    @MethodSource("listScenarios")
     void sessionFollowsTheScenario(List<String> lines) {
         SessionToken token = SessionToken.createEmpty(CLUSTER_ID);
         String sequence = "";

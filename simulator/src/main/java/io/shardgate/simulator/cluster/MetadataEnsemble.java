@@ -29,7 +29,6 @@ public final class MetadataEnsemble {
     private final SimulationContext context;
     private final List<Client> candidates = new ArrayList<>();
     private final List<Client> runningClients = new ArrayList<>();
-    private final MetadataEpochs epochs;
     private final WriteWitnesses witnesses;
     private final EpochChecker checker;
     private final IdentityHashMap<Map<String, byte[]>, MetadataVersion> versionsByCopy = new IdentityHashMap<>();
@@ -39,17 +38,16 @@ public final class MetadataEnsemble {
     private @Nullable Client leader;
     private @Nullable Client resignedClient;
     private long electionNumber;
+private long lastUnwitnessedEpochId;
 
     private long writtenBytes;
 
     private boolean isAvailable = true;
     private boolean isExternal;
-    private boolean hasClosedConnections;
     private boolean hasEndedUnwitnessedEpoch;
 
     MetadataEnsemble(SimulationContext context) {
         this.context = context;
-        this.epochs = new MetadataEpochs(context);
         this.witnesses = new WriteWitnesses(
                 context,
                 () -> isAvailable ? version : null,
@@ -87,7 +85,6 @@ public final class MetadataEnsemble {
     public void setAvailable(boolean isNowAvailable) {
         isAvailable = isNowAvailable;
         if (!isAvailable) {
-            hasClosedConnections = true;
             deposeLeader(context.random().nextLogUniform(MILLISECOND, 1000 * MILLISECOND));
         }
     }
@@ -100,7 +97,6 @@ public final class MetadataEnsemble {
 
     /** Replaces the contents, as the start of all coordinators on old disks does. A result of {@link #copyContents} brings its epoch back too. */
     public void restoreContents(Map<String, byte[]> oldContents) {
-        epochs.restartWitnesses();
         witnesses.eraseAllRecords();
         replaceContents(oldContents);
     }
@@ -113,9 +109,6 @@ public final class MetadataEnsemble {
         if (!isExternal) {
             host.cutPower();
             eraseRecord(host);
-            if (!epochs.admitProcess(host.getAddress())) {
-                epochs.restartWitnesses();
-            }
         }
         replaceContents(oldContents);
     }
@@ -127,26 +120,16 @@ public final class MetadataEnsemble {
     public Runnable moveToOtherHosts() {
         Map<String, byte[]> formerContents = copyContents();
         Runnable recordRestore = witnesses.saveRecords();
-        Runnable restartRecordRestore = epochs.saveRecords();
         Runnable checkerRestore = checker.saveLastEffect();
         restoreContents(formerContents);
         return () -> {
             restoreContents(formerContents);
             recordRestore.run();
-            restartRecordRestore.run();
             checkerRestore.run();
         };
     }
 
-    /** Stores the epoch without its uptime, as an elected coordinator of release 0.3.0 does. A running leader stores the uptime again. */
-    public void eraseUptime() {
-        MetadataEpoch epoch = new MetadataEpoch(getEpochId(), version.epoch.witnessIds());
-        version = new MetadataVersion(++writeCount, epoch, version);
-        checker.recordEffect(version);
-    }
-
     void eraseRecord(Host host) {
-        epochs.eraseRecord(host.getAddress());
         witnesses.eraseRecord(host.getAddress());
     }
 
@@ -156,7 +139,6 @@ public final class MetadataEnsemble {
         MetadataVersion restored = versionsByCopy.getOrDefault(oldContents, MetadataVersion.NONE);
         checker.recordRollback(version, restored);
         version = restored;
-        hasClosedConnections = true;
         witnesses.clearAnswers();
     }
 
@@ -186,7 +168,6 @@ public final class MetadataEnsemble {
         candidates.removeIf(candidate -> candidate.process.isStopped());
         reportCandidates();
         reportFormatEntry();
-        epochs.runProbes();
         witnesses.expireSessions();
         witnesses.notifyWitnesses();
         if (leader != null && leader.isResponsive()) {
@@ -304,14 +285,9 @@ public final class MetadataEnsemble {
                                 lastVersion.epoch.getUptime().id());
             };
             if (!formerEpoch.hasWriteWitnesses() || !needsWitnesses()) {
-                MetadataEpoch selected = epochs.selectEpoch(formerEpoch, !(isExternal && hasClosedConnections));
-                boolean isNew = selected.id() != formerEpoch.id();
-                hasClosedConnections = false;
-                hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0 && isNew;
-                if (isNew
-                        && contents.containsKey(MetadataStore.FORMAT_KEY)
-                        && !needsWitnesses()
-                        && !hasEarlierCandidate()) {
+                MetadataEpoch selected = new MetadataEpoch(++lastUnwitnessedEpochId);
+hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0;
+if (contents.containsKey(MetadataStore.FORMAT_KEY) && !needsWitnesses()) {
                     epochIdAfterReset = selected.id();
                     witnessed = WitnessedSession.createReset(COORDINATOR_COUNT, this::createRandomId);
                     selected = witnessed.getEpoch();
@@ -321,17 +297,7 @@ public final class MetadataEnsemble {
             client.notifyInOrder(chooseLatencyNanos(), this::runSteps);
         }
 
-        private boolean hasEarlierCandidate() {
-            return !client.knownCandidateIds.stream().allMatch(requireNonNull(client.listener)::supportsWriteWitness);
-        }
-
         void handleTick() {
-            if (witnessed == null && !needsWitnesses()) {
-                MetadataEpoch described = epochs.describeEpoch(version.epoch.id(), getUptimeId());
-                if (!described.equals(version.epoch)) {
-                    storeEpoch(described);
-                }
-            }
             client.process.runEvent(this::runSteps);
             if (isCurrent() && pendingEffect == null) {
                 checker.checkWitnessList(version.epoch, context.scheduler().getNowNanos() - listingStartNanos);
@@ -362,7 +328,7 @@ public final class MetadataEnsemble {
             if (step == WitnessedSession.Step.PROCEED) {
                 if (epochIdAfterReset != 0 && isCurrent()) {
                     witnessed = null;
-                    storeEpoch(epochs.describeEpoch(epochIdAfterReset, 0));
+                    storeEpoch(new MetadataEpoch(epochIdAfterReset));
                     epochIdAfterReset = 0;
                 }
                 applyEffect();
@@ -469,7 +435,6 @@ public final class MetadataEnsemble {
         public void joinElection(Listener newListener) {
             listener = newListener;
             runningClients.add(this);
-            epochs.addProcess(process);
             witnesses.addProcess(process);
             candidates.add(this);
         }
