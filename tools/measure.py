@@ -16,76 +16,22 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import zipfile
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
+
+from measure_catalog import Test, list_tests
 
 TOOLS_DIRECTORY = Path(__file__).resolve().parent
 DEFAULT_LAUNCHER = TOOLS_DIRECTORY.parent / "bin" / "shardgate"
 BENCH_JAR_PATTERN = "shardgate-bench-*.jar"
-PLAYER_BYTES = 300_000
-MEBIBYTE = 1 << 20
+SHARD_IDS_CLASS = "io/shardgate/protocol/ShardIds.class"
 COORDINATORS_MIB = 768
 MIN_ROUTER_MIB = 768
 MONITOR_PORT_OFFSET = 99
 OVERLOAD_HEAP_GIB = 6
 MISSED_REQUIREMENT_EXIT_CODE = 3
-
-
-@dataclass(frozen=True)
-class Test:
-    """has_memory_limit applies --node-memory-mib and the page cache limit; otherwise `cluster up` sizes the nodes.
-
-    has_one_storage_core confines the warm storage nodes to one core, so that the others can offer an overload.
-    """
-
-    group_count: int
-    has_memory_limit: bool
-    bench_arguments: str
-    cluster_arguments: str = ""
-    has_one_storage_core: bool = False
-
-
-def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
-    full_count = 8 * node_memory_mib * MEBIBYTE // PLAYER_BYTES
-    # A quick test keeps the active players and the limits, so its logins are still cold.
-    player_count = full_count // 5 if is_quick else full_count
-    active = f"--active-players {full_count // 20}"
-    players = f"--players {player_count} {active}"
-    real_shard = f"--player-size {PLAYER_BYTES}B --shard-size {player_count * PLAYER_BYTES}B {active}"
-    saturation = "--players 200000 --concurrency 4096 --warm-up 15s --duration 15s"
-    resending = "--resend-after 100ms,500ms"
-    overload = "--operation-timeout 1s --max-in-flight 1000000 --threads 6 --warm-up 5s"
-    large_writes = f"hot-shard {resending} --value-size 4KB --warm-up 12s --duration 2s --move-count 1"
-    saves = "--player-size 300KB --shard-size 1GB --active-players 1500 --players 200 --save-share 1 --trade-share 0"
-    # The players that fill the record cache, uncompressed; StorageProcessSettings computes its size.
-    cached_count = int(max(48, node_memory_mib * 0.794 - 688) * MEBIBYTE / (1.1 * PLAYER_BYTES))
-    cold_count = full_count // 3 if is_quick else full_count
-    return {
-        "rows": Test(1, True, f"real-players {players} --duration {10 if is_quick else 180}s"),
-        "moves": Test(2, True, f"hot-shard {real_shard} --warm-up 15s --move-count {1 if is_quick else 3}"),
-        "failover": Test(2, True, f"failover --player-size {PLAYER_BYTES}B {players} --trial-count 2"),
-        "active-set": Test(1, True, f"active-set --players {cold_count} --active-players {cached_count} --cold-start"),
-        "cold-shard": Test(2, True, f"cold-shard --shard-size {cold_count * PLAYER_BYTES}B --zipf 0.8 {resending}"),
-        "mass-deletion": Test(1, True, f"mass-deletion --players {player_count}"),
-        "login-burst": Test(1, True, f"login-burst {players}"),
-        "overload": Test(1, False, f"overload {resending} {overload}", "--routers 2", has_one_storage_core=True),
-        "scan-flood": Test(1, True, f"scan-flood {players}"),
-        "batch-job": Test(1, True, f"batch-job {players}"),
-        "trades": Test(2, False, "trades --moves"),
-        "hash-churn": Test(1, False, "hash-churn"),
-        "key-listing": Test(1, False, "key-listing"),
-        "small-moves": Test(2, False, f"hot-shard --warm-up 8s --move-count {30 if is_quick else 200}"),
-        "small-moves-2gb": Test(2, False, "hot-shard --warm-up 8s --shard-size 2GB --move-count 3"),
-        "save-moves": Test(2, True, f"{large_writes} {saves}"),
-        "large-write-moves": Test(2, True, f"{large_writes} --shard-size 600MB --profile-size 12KB --zipf 0.6"),
-        "small-moves-lag": Test(2, False, "hot-shard --lag 5s --move-count 5", "--enable-fault-injection"),
-        "small-purchases": Test(1, False, f"game --write-share 1 {saturation}"),
-        "small-game": Test(3, False, f"game --moves {saturation}", "--routers 2"),
-        "small-steady": Test(1, False, "game --players 200000 --rate 6400 --warm-up 30s --duration 20s"),
-        "small-peak": Test(3, False, "game --moves --players 200000 --rate 410000 --warm-up 30s", "--routers 2"),
-    }
 
 
 def find_library_directory(launcher: Path) -> Path:
@@ -95,6 +41,11 @@ def find_library_directory(launcher: Path) -> Path:
         return root / "lib"
     script = '. bin/lib/jdk.sh; . bin/lib/build.sh; select_jdk javac; ensure_build "$PWD"; echo "$library_directory"'
     return Path(subprocess.check_output(["bash", "-ec", script], cwd=root, text=True).strip())
+
+
+def is_first_release(generator_directory: Path) -> bool:
+    """Release 0.1.0 has no splits, and lacks the class that computes the IDs of split shards."""
+    return any(generator_directory.glob("lib/shardgate-client-0.1.*.jar"))
 
 
 def create_generator(launcher: Path, bench_launcher: Path, directory: Path) -> Path:
@@ -107,7 +58,12 @@ def create_generator(launcher: Path, bench_launcher: Path, directory: Path) -> P
     shutil.copytree(find_library_directory(launcher), directory / "lib", ignore=shutil.ignore_patterns("*.jsa"))
     # The jar keeps its file name, because the release's manifest lists it with the release's version.
     (bench_jar,) = (directory / "lib").glob(BENCH_JAR_PATTERN)
-    shutil.copy(next(find_library_directory(bench_launcher).glob(BENCH_JAR_PATTERN)), bench_jar)
+    bench_library = find_library_directory(bench_launcher)
+    shutil.copy(next(bench_library.glob(BENCH_JAR_PATTERN)), bench_jar)
+    if is_first_release(directory):
+        protocol_jar = next(bench_library.glob("shardgate-protocol-*.jar"))
+        with zipfile.ZipFile(protocol_jar) as source, zipfile.ZipFile(bench_jar, "a") as target:
+            target.writestr(SHARD_IDS_CLASS, source.read(SHARD_IDS_CLASS))
     return directory / "bin" / "shardgate"
 
 
@@ -119,10 +75,10 @@ def start_cluster(launcher: Path, test: Test, directory: Path, options: argparse
     monitor_port = options.base_port + MONITOR_PORT_OFFSET
     monitor_command = [sys.executable, str(TOOLS_DIRECTORY / "storage_monitor.py"), "--port", str(monitor_port)]
     if test.has_memory_limit:
-        node_mib = options.node_memory_mib
+        node_mib = options.node_memory_mib or test.node_memory_mib or options.default_node_memory_mib
         total_mib = COORDINATORS_MIB + max(MIN_ROUTER_MIB, node_mib // 3) + 3 * test.group_count * node_mib
         arguments += ["--memory", f"{total_mib}MiB"]
-        monitor_command += ["--page-cache-mib", str(node_mib // 3)]
+        monitor_command += ["--page-cache-mib", str(test.page_cache_mib or node_mib // 3)]
     try:
         up_command = [str(launcher), "cluster", "up", "--detach", "--dir", str(directory), *arguments]
         subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)
@@ -173,6 +129,37 @@ def read_figures(report_file: Path) -> dict[str, float]:
     return figures | {check["name"]: check["value"] for check in report["checks"]}
 
 
+def read_details(report_file: Path) -> dict[str, float]:
+    """Returns the figures of each phase and stream, from which summaries select."""
+    report = json.loads(report_file.read_text())
+    streams = [(phase["name"], stream) for phase in report["phases"] for stream in phase["streams"]]
+    details = {
+        f"{phase_name}: {stream['name']}: {kind} {rank} (ms)": stream[kind][f"{rank}Millis"]
+        for phase_name, stream in streams
+        for kind in ("reads", "writes", "logins")
+        for rank in ("p50", "p99", "max")
+    }
+    for phase in report["phases"]:
+        operation_count = max(1, phase["operationsPerSecond"] * phase["seconds"])
+        cpu_seconds = sum(phase["servers"]["cpuSeconds"].values())
+        details[f"{phase['name']}: operations/s"] = phase["operationsPerSecond"]
+        details[f"{phase['name']}: CPU per operation (us)"] = 1e6 * cpu_seconds / operation_count
+        if disk := phase.get("disk"):
+            details[f"{phase['name']}: bytes read per operation"] = disk["readBytes"] / operation_count
+            details[f"{phase['name']}: tables (MB)"] = disk["tableBytes"] / 1e6
+    return details | {
+        "longest move (s)": max((move["durationMillis"] / 1e3 for move in report["moves"]["details"]), default=0),
+        "errors": report["errorCount"],
+        "longest send delay (ms)": max(stream["sendDelay"]["maxMillis"] for _, stream in streams),
+    }
+
+
+def format_summary(test: Test, report_file: Path) -> str:
+    figures = read_details(report_file) | read_figures(report_file)
+    names = test.summary | {"errors": "errors", "send_delay_ms": "longest send delay (ms)"}
+    return " ".join(f"{key}={round(figures[name], 1):g}" for key, name in names.items() if name in figures)
+
+
 def print_table(results: dict[tuple[str, str], list[list[float]]], launchers: list[Path]) -> None:
     print("\nMedian (each run), and the ratio to the first launcher:", " | ".join(map(str, launchers)))
     for (test_name, figure_name), values_by_launcher in results.items():
@@ -191,7 +178,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--launcher", type=Path, action="append", help="a bin/shardgate; default: this checkout's")
     parser.add_argument("--bench-from", type=Path, default=DEFAULT_LAUNCHER, help="the launcher whose workload is run")
     parser.add_argument("--rounds", type=int, default=1, help="default: 1")
-    parser.add_argument("--quick", action="store_true", help="a fifth of the data, short phases and few moves")
+    parser.add_argument("--quick", action="store_true", help="less data and load, short phases and few moves")
     parser.add_argument(
         "--node-memory-mib", type=int, help="the data is 8 times this; default: 2048, or 768 with --quick"
     )
@@ -201,7 +188,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--output-dir", type=Path, help="keeps each run's JSON report, progress and server logs")
     options = parser.parse_args(arguments)
     # Below about 2 GiB, the JVM's fixed share leaves too little cache for the active players.
-    options.node_memory_mib = options.node_memory_mib or (768 if options.quick else 2048)
+    options.default_node_memory_mib = 768 if options.quick else 2048
     return options
 
 
@@ -214,6 +201,8 @@ def run_test(launcher: Path, generator: Path, test: Test, run_directory: Path, o
         prefix = confine_storage_nodes(generator, cluster_directory) if test.has_one_storage_core else []
         arguments = merge_arguments(f"{test.bench_arguments} --dataset {options.dataset}", options.bench_arguments)
         arguments += ["--dir", str(cluster_directory), "--monitor", monitor]
+        if is_first_release(generator.parent.parent):
+            arguments.append("--no-splits")
         arguments += ["--json-file", str(run_directory / "report.json")]
         command = [*prefix, str(generator), "bench", *arguments]
         exit_code = subprocess.run(command, stderr=progress, check=False).returncode
@@ -228,8 +217,9 @@ def main() -> int:
     options = parse_options(sys.argv[1:separator_index])
     options.bench_arguments = sys.argv[separator_index + 1 :]
     launchers = options.launcher or [DEFAULT_LAUNCHER]
-    tests = list_tests(options.node_memory_mib, options.quick)
+    tests = list_tests(options.node_memory_mib or options.default_node_memory_mib, options.quick)
     results: dict[tuple[str, str], list[list[float]]] = defaultdict(lambda: [[] for _ in launchers])
+    summaries = []
     has_failed = False
     with tempfile.TemporaryDirectory(prefix="shardgate-", dir=options.data_dir) as temporary_name:
         directory = Path(temporary_name).resolve()
@@ -247,11 +237,15 @@ def main() -> int:
                     if run_test(launcher, generators[index], tests[test_name], run_directory, options):
                         for name, value in read_figures(run_directory / "report.json").items():
                             results[test_name, name][index].append(value)
+                        summary = format_summary(tests[test_name], run_directory / "report.json")
                     else:
+                        summary = "FAILED"
                         has_failed = True
+                    summaries.append(f"{test_name} {launcher.resolve().parent.parent.name}: {summary}")
                     if options.output_dir:
                         shutil.copytree(run_directory, options.output_dir / run_directory.name, dirs_exist_ok=True)
     print_table(results, launchers)
+    print("", *summaries, sep="\n")
     return int(has_failed)
 
 

@@ -26,6 +26,7 @@ public final class Dataset {
     private static final int CONTENT_OFFSET_COUNT = 1 << 18;
     private static final int MAX_VALUE_BYTES = 8 << 20;
     private static final int MAX_PLAYER_BYTES = 2 << 20;
+    private static final int MAX_ITEM_BYTES = 64 << 10;
 
     private final Parameters parameters;
     private final KnownShards knownShards = new KnownShards();
@@ -41,21 +42,39 @@ public final class Dataset {
      *
      * @param name part of every key, so that runs do not share players by accident. It may start with {@code @POOL:}
      * @param itemCount the number of counters in each inventory
-     * @param saveBytes the size of the saved game that each purchase also writes; 0 for none. Real players
-     *     write it only in saves
+     * @param saveSizes the size of the saved game that each purchase also writes; 0 for none. Real players
+     *     write it only in saves, and only theirs can vary
      * @param playerBytes the mean size of real players, whose inventories also hold {@link Items}; 0 for small players
+     * @param itemSizes the sizes of items of random bytes; empty for JSON items
      */
-    public record Parameters(String name, int profileBytes, int itemCount, int saveBytes, int playerBytes) {
+    public record Parameters(
+            String name, int profileBytes, int itemCount, SizeRange saveSizes, int playerBytes, SizeRange itemSizes) {
+        /** With JSON items, and a saved game of a fixed size. */
+        public Parameters(String name, int profileBytes, int itemCount, int saveBytes, int playerBytes) {
+            this(name, profileBytes, itemCount, SizeRange.createFixed(saveBytes), playerBytes, SizeRange.NONE);
+        }
+
         public Parameters {
             if (!name.matches("(@[A-Za-z0-9_.-]+:)?[A-Za-z0-9_.-]{1,40}")) {
                 throw new IllegalArgumentException("dataset='" + name + "' must be 1 to 40 letters, digits or _.-");
             }
             checkRange("profile size", profileBytes, 128, MAX_VALUE_BYTES);
             checkRange("inventory item count", itemCount, 1, 100_000);
-            checkRange("value size", saveBytes, 0, MAX_VALUE_BYTES);
+            checkRange("value size", saveSizes.maxBytes(), 0, MAX_VALUE_BYTES);
             if (playerBytes != 0) {
-                checkRange("player size", playerBytes, profileBytes + saveBytes, MAX_PLAYER_BYTES);
+                checkRange("player size", playerBytes, profileBytes + saveSizes.minBytes(), MAX_PLAYER_BYTES);
+            } else if (!itemSizes.isEmpty() || saveSizes.minBytes() < saveSizes.maxBytes()) {
+                throw new IllegalArgumentException("--item-size and a range in --value-size need --player-size");
             }
+            if (!itemSizes.isEmpty()) {
+                checkRange("item size", itemSizes.minBytes(), Items.MIN_RANDOM_ITEM_BYTES, MAX_ITEM_BYTES);
+                checkRange("item size", itemSizes.maxBytes(), Items.MIN_RANDOM_ITEM_BYTES, MAX_ITEM_BYTES);
+            }
+        }
+
+        /** Returns the size of a small player's saved game, and of a real player's first one. */
+        public int saveBytes() {
+            return saveSizes.minBytes();
         }
 
         /** Returns an empty string for the default pool. */
@@ -79,7 +98,7 @@ public final class Dataset {
         this.parameters = parameters;
         this.writerId = writerId;
         attributeBytes = (parameters.profileBytes - FIXED_PROFILE_BYTES) / ATTRIBUTE_COUNT;
-        content = new byte[CONTENT_OFFSET_COUNT + Math.max(attributeBytes, parameters.saveBytes)];
+        content = new byte[CONTENT_OFFSET_COUNT + Math.max(attributeBytes, parameters.saveSizes.maxBytes())];
         SplittableRandom random = new SplittableRandom(1);
         for (int index = 0; index < content.length; index++) {
             content[index] = (byte) random.nextInt('!', '~' + 1);
@@ -136,7 +155,7 @@ public final class Dataset {
 
     /** Returns the checksum of the saved game that a purchase at {@code price} writes. */
     public long computeSaveChecksum(int playerId, long price) {
-        return computeChecksum(ByteBuffer.wrap(content, computeContentOffset(playerId, price), parameters.saveBytes));
+        return computeChecksum(ByteBuffer.wrap(content, computeContentOffset(playerId, price), parameters.saveBytes()));
     }
 
     static long computeChecksum(ByteBuffer bytes) {

@@ -3,6 +3,7 @@ package io.shardgate.bench.driver;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.bench.driver.Request.Answer;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The JSON items and the saved game of real players. Thread-safe.
+ * The items, of JSON or of random bytes, and the saved game of real players. Thread-safe.
  *
  * <p>An inventory has a fixed number of positions, each with exactly one item. A purchase overwrites the item at an
  * even position. A trade replaces the item at an odd position by one with another field name. The saved game is treated
@@ -32,6 +33,8 @@ public final class Items {
     static final long INVALID_CHECKSUM = -1;
 
     static final int WRITER_ID_LIMIT = 1 << 24;
+
+    static final int MIN_RANDOM_ITEM_BYTES = 24;
 
     private static final int REVISION_BITS = 24;
     private static final int STAMP_DIGIT_COUNT = 12;
@@ -63,9 +66,8 @@ public final class Items {
         createVariants(8192, index -> (1000 + index) + "}")
     };
 
-    private static final int MAX_ITEM_BYTES = 256;
-    private static final double MEAN_ITEM_BYTES = createName(ID_STEP).length
-            + STAMP_END
+    private static final int MAX_JSON_BYTES = 256;
+    private static final double MEAN_JSON_BYTES = STAMP_END
             + Arrays.stream(SEGMENTS)
                     .mapToDouble(variants -> Arrays.stream(variants)
                             .mapToInt(variant -> variant.length)
@@ -77,12 +79,18 @@ public final class Items {
     private final Dataset.Parameters parameters;
     private final int writerId;
     private final long seed;
+    /** Of the name and the value. */
+    private final double meanItemBytes;
 
     Items(Dataset dataset, Dataset.Parameters parameters, int writerId) {
         this.dataset = dataset;
         this.parameters = parameters;
         this.writerId = writerId;
         seed = mixBits(parameters.name().hashCode());
+        meanItemBytes = createName(ID_STEP).length
+                + (parameters.itemSizes().isEmpty()
+                        ? MEAN_JSON_BYTES
+                        : parameters.itemSizes().computeMeanBytes());
     }
 
     public static long getInitialId(int position) {
@@ -110,14 +118,14 @@ public final class Items {
     /** Returns the number of positions of the player's inventory, which has a log-normal distribution. */
     public int countItems(int playerId) {
         double normal = new SplittableRandom(mixBits(seed + playerId)).nextGaussian();
-        double meanCount = (parameters.playerBytes() - getFixedBytes()) / MEAN_ITEM_BYTES;
+        double meanCount = (parameters.playerBytes() - getFixedBytes()) / meanItemBytes;
         double count = meanCount * StrictMath.exp(SIZE_SIGMA * normal - SIZE_SIGMA * SIZE_SIGMA / 2);
         return Math.clamp(Math.round(count), MIN_ITEM_COUNT, MAX_ITEM_COUNT);
     }
 
     /** Returns the size of the player's field names and values, from the mean size of an item. */
     public long estimatePlayerBytes(int playerId) {
-        return getFixedBytes() + Math.round(countItems(playerId) * MEAN_ITEM_BYTES);
+        return getFixedBytes() + Math.round(countItems(playerId) * meanItemBytes);
     }
 
     public byte[] createInitialValue(int playerId, long itemId) {
@@ -160,7 +168,9 @@ public final class Items {
     }
 
     byte[] createBuffer(long itemId) {
-        return new byte[itemId == SAVE_ID ? STAMP_END + parameters.saveBytes() : MAX_ITEM_BYTES];
+        return itemId == SAVE_ID
+                ? new byte[STAMP_END + parameters.saveSizes().maxBytes()]
+                : new byte[Math.max(MAX_JSON_BYTES, parameters.itemSizes().maxBytes() + Long.BYTES)];
     }
 
     private int getFixedBytes() {
@@ -186,12 +196,28 @@ public final class Items {
         for (int index = 0; index < STAMP_DIGIT_COUNT; index++) {
             buffer[STAMP_END - 1 - index] = HEX_DIGITS[(int) (stamp >> (4 * index)) & 0xF];
         }
-        if (itemId == SAVE_ID) {
-            int offset = dataset.computeContentOffset(playerId, stamp);
-            System.arraycopy(dataset.getContent(), offset, buffer, STAMP_END, parameters.saveBytes());
-            return buffer.length;
-        }
         SplittableRandom random = new SplittableRandom(computeItemSeed(playerId, itemId) + stamp + 1);
+        if (itemId == SAVE_ID) {
+            boolean isInitial = stamp >> REVISION_BITS == 0;
+            int saveBytes =
+                    isInitial ? parameters.saveBytes() : parameters.saveSizes().drawBytes(random);
+            int offset = dataset.computeContentOffset(playerId, stamp);
+            System.arraycopy(dataset.getContent(), offset, buffer, STAMP_END, saveBytes);
+            return STAMP_END + saveBytes;
+        }
+        return parameters.itemSizes().isEmpty() ? appendJson(random, buffer) : appendRandomBytes(random, buffer);
+    }
+
+    private int appendRandomBytes(SplittableRandom random, byte[] buffer) {
+        int length = parameters.itemSizes().drawBytes(random);
+        ByteBuffer output = ByteBuffer.wrap(buffer).position(STAMP_END);
+        while (output.position() < length) {
+            output.putLong(random.nextLong());
+        }
+        return length;
+    }
+
+    private static int appendJson(SplittableRandom random, byte[] buffer) {
         int length = STAMP_END;
         for (byte[][] variants : SEGMENTS) {
             byte[] variant = variants[random.nextInt(variants.length)];

@@ -11,6 +11,17 @@ public final class KnownShards {
     /** Null until the first split. */
     private volatile @Nullable PoolTable pools;
 
+    private volatile boolean isEnabled = true;
+
+    /** While it is false, drivers do not ask their client for its pools. */
+    public void setEnabled(boolean isEnabled) {
+        this.isEnabled = isEnabled;
+    }
+
+    boolean isEnabled() {
+        return isEnabled;
+    }
+
     /** Returns the descendant of {@code rootIndex} that has the player. Like that index, its ID is relative to the pool. */
     public int findShardId(int rootIndex, Dataset dataset, int playerId) {
         PoolTable table = pools;

@@ -129,7 +129,9 @@ public final class MultiplexDriver implements Driver {
             implements ReplyDecoder<Answer>, Callback<Answer> {
         @Override
         public Answer decodeReply(RespReplyParser reply) {
-            driver.recordSplits();
+            if (driver.knownShards.isEnabled()) {
+                driver.recordSplits();
+            }
             return driver.commands.decodeAnswer(request, reply);
         }
 

@@ -39,7 +39,7 @@ public abstract class Request {
     }
 
     /**
-     * Requests with the same {@code requestId}, a UUIDv7, must take effect once and get the same answer.
+     * Requests with the same {@code requestId} must take effect once and get the same answer.
      *
      * @param itemIndex the inventory's counter to increment
      * @param itemId the value of a real player that is also written; see {@link Items}

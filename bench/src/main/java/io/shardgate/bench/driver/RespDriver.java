@@ -42,7 +42,11 @@ public final class RespDriver implements Driver {
                         count,
                         new GameCommands(dataset),
                         MultiplexDriver.countShards(client, dataset),
-                        (shardId, _) -> dataset.getKnownShards().addShard(client.getPools(), shardId));
+                        (shardId, _) -> {
+                            if (dataset.getKnownShards().isEnabled()) {
+                                dataset.getKnownShards().addShard(client.getPools(), shardId);
+                            }
+                        });
             }
         }
     }

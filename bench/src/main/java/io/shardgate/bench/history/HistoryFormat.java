@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  */
 final class HistoryFormat {
     static final long MAGIC = 0x5347_4849_5354_5259L; // "SGHISTRY"
-    static final int VERSION = 3;
+    static final int VERSION = 4;
     static final int MAX_BLOCK_BYTES = 64 << 10;
     static final int MAX_OPERATION_BYTES = 160;
 

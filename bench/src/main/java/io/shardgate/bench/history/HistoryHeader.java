@@ -1,6 +1,7 @@
 package io.shardgate.bench.history;
 
 import io.shardgate.bench.driver.Dataset;
+import io.shardgate.bench.driver.SizeRange;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -22,12 +23,14 @@ public record HistoryHeader(
 
     static HistoryHeader readHeader(DataInput input, int version) throws IOException {
         boolean hasItemFields = version >= 3;
+        boolean hasSizeRanges = version >= 4;
         Dataset.Parameters dataset = new Dataset.Parameters(
                 input.readUTF(),
                 input.readInt(),
                 input.readInt(),
-                input.readInt(),
-                hasItemFields ? input.readInt() : 0);
+                hasSizeRanges ? readRange(input) : SizeRange.createFixed(input.readInt()),
+                hasItemFields ? input.readInt() : 0,
+                hasSizeRanges ? readRange(input) : SizeRange.NONE);
         return new HistoryHeader(
                 dataset, input.readInt(), input.readInt(), input.readInt(), hasItemFields ? input.readInt() : 0);
     }
@@ -36,11 +39,21 @@ public record HistoryHeader(
         output.writeUTF(dataset.name());
         output.writeInt(dataset.profileBytes());
         output.writeInt(dataset.itemCount());
-        output.writeInt(dataset.saveBytes());
+        writeRange(dataset.saveSizes(), output);
         output.writeInt(dataset.playerBytes());
+        writeRange(dataset.itemSizes(), output);
         output.writeInt(shardCount);
         output.writeInt(generatorIndex);
         output.writeInt(generatorCount);
         output.writeInt(writerId);
+    }
+
+    private static SizeRange readRange(DataInput input) throws IOException {
+        return new SizeRange(input.readInt(), input.readInt());
+    }
+
+    private static void writeRange(SizeRange range, DataOutput output) throws IOException {
+        output.writeInt(range.minBytes());
+        output.writeInt(range.maxBytes());
     }
 }

@@ -1,6 +1,7 @@
 package io.shardgate.bench.load;
 
 import io.shardgate.bench.driver.Driver;
+import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.RequestType;
@@ -11,10 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The real players who are logged in. Each login replaces the oldest session. Players log in in a fixed random order,
@@ -38,14 +39,24 @@ public final class ActivePlayers {
         /** The highest purchase count in the session's replies. */
         final AtomicLong seenCount = new AtomicLong();
 
-        /** The item at each position; null for a session that began without a login. */
-        volatile @Nullable AtomicLongArray itemIds;
+        /** The items that trades have put at a position. Without a login, the session knows only its own trades. */
+        private final Map<Integer, Long> tradedIdsByPosition = new ConcurrentHashMap<>();
 
         private ActivePlayer(LoadContext context, Driver driver, int playerId) {
             this.playerId = playerId;
             shardId = context.computeShardId(playerId);
             itemCount = context.dataset.getItems().countItems(playerId);
             session = context.createSession(driver);
+        }
+
+        long getItemId(int position) {
+            return tradedIdsByPosition.getOrDefault(position, Items.getInitialId(position));
+        }
+
+        void recordItem(long itemId) {
+            if (Items.isTrade(itemId)) {
+                tradedIdsByPosition.merge(Items.getPosition(itemId), itemId, Math::max);
+            }
         }
 
         Answer recordAnswer(Answer answer) {
@@ -109,7 +120,9 @@ public final class ActivePlayers {
 
     private static void recordLogin(ActivePlayer player, Answer answer) {
         long[] itemIds = player.recordAnswer(answer).itemIds();
-        player.itemIds = itemIds == null ? null : new AtomicLongArray(itemIds);
+        if (itemIds != null) {
+            Arrays.stream(itemIds).forEach(player::recordItem);
+        }
     }
 
     private void activatePlayer(ActivePlayer player) {

@@ -54,11 +54,24 @@ public final class LatencyLog {
 
     /** Returns the answers per second that arrived in {@code interval}, whenever their requests were due. */
     public double computeGoodput(Interval interval) {
-        long answerCount = Arrays.stream(getSortedSamples())
+        return selectAnswerNanos(interval).count() * 1e9 / interval.getDurationNanos();
+    }
+
+    /** Returns the longest part of {@code interval} in which no answer arrived. */
+    public double findLongestGapMillis(Interval interval) {
+        long previousNanos = interval.startNanos;
+        long longestNanos = 0;
+        for (long nanos : selectAnswerNanos(interval).sorted().toArray()) {
+            longestNanos = Math.max(longestNanos, nanos - previousNanos);
+            previousNanos = nanos;
+        }
+        return Math.max(longestNanos, interval.endNanos - previousNanos) / 1e6;
+    }
+
+    private LongStream selectAnswerNanos(Interval interval) {
+        return Arrays.stream(getSortedSamples())
                 .map(sample -> originNanos + 1000 * ((sample >> LATENCY_BITS) + (sample & MAX_LATENCY_MICROS)))
-                .filter(endNanos -> endNanos - interval.startNanos >= 0 && endNanos - interval.endNanos < 0)
-                .count();
-        return answerCount * 1e9 / interval.getDurationNanos();
+                .filter(endNanos -> endNanos - interval.startNanos >= 0 && endNanos - interval.endNanos < 0);
     }
 
     private LongStream selectSamples(Interval interval) {

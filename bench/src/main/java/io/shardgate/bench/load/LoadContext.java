@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** What all threads of one generator share. */
 public final class LoadContext {
     private static final long PRICES_PER_ITEM = 1 << 16;
+    private static final String PERMANENT_ID_PREFIX = "receipt-";
 
     public final Driver driver;
     public final Dataset dataset;
@@ -48,6 +49,7 @@ public final class LoadContext {
     private final Map<String, AtomicReference<PlayerSet>> playersByStream = new ConcurrentHashMap<>();
     private volatile Phase phase = new Phase();
     private volatile List<Integer> shardGroupIds = List.of();
+    private volatile double permanentIdShare;
 
     /** A session with its ID in the history. */
     public record GameSession(long id, DriverSession driverSession) {}
@@ -71,11 +73,12 @@ public final class LoadContext {
 
     public Purchase createPurchase(RandomGenerator random, boolean isAffordable) {
         byte[] requestId = RequestIds.generateUuidV7(System.currentTimeMillis(), random);
+        String prefix = random.nextDouble() < permanentIdShare ? PERMANENT_ID_PREFIX : "";
         int itemIndex = random.nextInt(dataset.getParameters().itemCount());
         long price = random.nextLong(1, PRICES_PER_ITEM) * Dataset.PRICE_MODULUS + itemIndex;
         return new Purchase(
                 lastPurchaseId.incrementAndGet(),
-                new String(requestId, StandardCharsets.US_ASCII),
+                prefix + new String(requestId, StandardCharsets.US_ASCII),
                 isAffordable ? price : 2 * Dataset.INITIAL_GOLD,
                 itemIndex,
                 Items.NO_ID);
@@ -83,6 +86,10 @@ public final class LoadContext {
 
     public int computeShardId(int playerId) {
         return dataset.computeShardId(playerId, driver.getShardCount());
+    }
+
+    public void setPermanentIdShare(double permanentIdShare) {
+        this.permanentIdShare = permanentIdShare;
     }
 
     public void setPhase(Phase phase) {

@@ -30,6 +30,7 @@ public record Mix(
         double reconnectShare) {
     public static final Mix LOGINS = new Mix(0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0);
     public static final Mix RECONNECTS = new Mix(0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 1);
+    public static final Mix SAVES = new Mix(1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0);
 
     public Mix {
         double listedReadShare = recentReadShare + otherReadShare + inventoryReadShare + freshReadShare + loginShare;

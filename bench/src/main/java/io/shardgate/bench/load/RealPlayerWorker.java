@@ -8,7 +8,6 @@ import io.shardgate.bench.history.Operation.Kind;
 import io.shardgate.bench.load.ActivePlayers.ActivePlayer;
 import io.shardgate.bench.load.LoadContext.GameSession;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
 
 /** Chooses the requests of real players: logins, and small reads and writes of the {@link ActivePlayers}. */
@@ -30,22 +29,21 @@ final class RealPlayerWorker extends Worker {
     @Override
     void sendWrite() {
         ActivePlayer player = drawPlayer();
-        AtomicLongArray itemIds = player.itemIds;
         double choice = random.nextDouble() - mix.saveShare();
         int position = drawEvenPosition(player);
         long itemId;
         if (choice < 0) {
             itemId = Items.SAVE_ID;
-        } else if (choice < mix.tradeShare() && itemIds != null) {
-            itemId = itemIds.get(position + 1) + Items.ID_STEP;
+        } else if (choice < mix.tradeShare()) {
+            itemId = player.getItemId(position + 1) + Items.ID_STEP;
         } else {
             itemId = Items.getInitialId(position);
         }
         Purchase purchase = createPurchase().withItemId(itemId);
         Target target = createTarget(player.session, player);
         submitPurchase(target, purchase, () -> target, answer -> {
-            if (itemIds != null && Items.isTrade(itemId) && answer.outcome() == Outcome.OK) {
-                itemIds.accumulateAndGet(position + 1, itemId, Math::max);
+            if (answer.outcome() == Outcome.OK) {
+                player.recordItem(itemId);
             }
             return player.recordAnswer(answer);
         });

@@ -20,6 +20,12 @@ public final class ScenarioOptions {
     @Option(names = "--move-count", paramLabel = "N", description = "hot-shard: number of moves. Default: 200.")
     private int moveCount = 200;
 
+    @Option(names = "--move-timeout", description = "Count a longer move as failed, and start no other. Default: 1h.")
+    private Duration moveTimeout = Duration.ofHours(1);
+
+    @Option(names = "--save-rate", paramLabel = "N", description = "save-burst: saves per second. Default: 400.")
+    private double saveRate = 400;
+
     @Option(names = "--move-interval", description = "Pause between moves. Default: 0s.")
     private Duration moveInterval = Duration.ZERO;
 
@@ -131,6 +137,14 @@ public final class ScenarioOptions {
         return moveCount;
     }
 
+    public Duration getMoveTimeout() {
+        return moveTimeout;
+    }
+
+    public double getSaveRate() {
+        return saveRate;
+    }
+
     public Duration getMoveInterval() {
         return moveInterval;
     }
@@ -188,6 +202,7 @@ public final class ScenarioOptions {
     public void checkOptions() {
         checkRange("--move-count", moveCount, 1, 1_000_000);
         checkRange("--trial-count", trialCount, 1, 1_000);
+        checkRange("--save-rate", saveRate, 1, 1_000_000);
         checkRange("--read-rate", getReadRate(0), 0, 100_000_000);
         checkRange("--login-rate", getLoginRate(0), 0, 1_000_000);
         checkRange("--spike-rate", spikeRate, 0, 100_000_000);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.bench.ByteSize;
 import io.shardgate.bench.driver.Dataset;
+import io.shardgate.bench.driver.SizeRange;
 import io.shardgate.bench.load.ActivePlayers;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
@@ -13,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,7 +25,7 @@ public final class WorkloadOptions {
     private static final int RATE_PER_THREAD = 150_000;
     private static final int CONCURRENCY_PER_THREAD = 512;
     private static final ByteSize REAL_PLAYER_SIZE = new ByteSize(300_000);
-    private static final ByteSize REAL_SAVE_SIZE = new ByteSize(4096);
+    private static final SizeRange REAL_SAVE_SIZES = SizeRange.createFixed(4096);
     private static final int PLAYERS_PER_ACTIVE_PLAYER = 20;
 
     @Option(
@@ -141,11 +144,29 @@ public final class WorkloadOptions {
     private int itemCount = 8;
 
     @Option(
+            names = "--item-size",
+            split = ",",
+            paramLabel = "SIZE",
+            description = "Real players' items are random bytes of this size, or of a range such as 64B,4KB."
+                    + " Default: JSON of 166 bytes.")
+    private List<ByteSize> itemSizes = new ArrayList<>();
+
+    @Option(
+            names = "--permanent-id-share",
+            paramLabel = "X",
+            description = "Purchases with a permanent request ID instead of a UUIDv7. Default: 0.")
+    private double permanentIdShare;
+
+    @Option(names = "--no-splits", description = "Assume that no shard splits, as the client of release 0.1.0 needs.")
+    private boolean areSplitsIgnored;
+
+    @Option(
             names = "--value-size",
+            split = ",",
             paramLabel = "SIZE",
             description = "Each purchase also writes a value this large."
-                    + " For real players, the size of the saved game. Default: 4KiB.")
-    private @Nullable ByteSize saveSize;
+                    + " For real players, the size of the saved game, or a range. Default: 4KiB.")
+    private List<ByteSize> saveSizes = new ArrayList<>();
 
     @Option(
             names = "--dataset",
@@ -306,13 +327,27 @@ public final class WorkloadOptions {
 
     public Dataset createDataset() {
         String name = requireNonNullElse(datasetName, HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
-        ByteSize size = requireNonNullElse(saveSize, hasRealPlayers() ? REAL_SAVE_SIZE : new ByteSize(0));
-        return new Dataset(new Dataset.Parameters(
+        Dataset dataset = new Dataset(new Dataset.Parameters(
                 poolName == null ? name : "@" + poolName + ":" + name,
                 profileSize.toSaturatedInt(),
                 itemCount,
-                size.toSaturatedInt(),
-                playerSize.toSaturatedInt()));
+                convertToRange("--value-size", saveSizes, hasRealPlayers() ? REAL_SAVE_SIZES : SizeRange.NONE),
+                playerSize.toSaturatedInt(),
+                convertToRange("--item-size", itemSizes, SizeRange.NONE)));
+        dataset.getKnownShards().setEnabled(!areSplitsIgnored);
+        return dataset;
+    }
+
+    private static SizeRange convertToRange(String optionName, List<ByteSize> sizes, SizeRange defaultRange) {
+        checkRange("the number of sizes in " + optionName, sizes.size(), 0, 2);
+        return sizes.isEmpty()
+                ? defaultRange
+                : new SizeRange(
+                        sizes.getFirst().toSaturatedInt(), sizes.getLast().toSaturatedInt());
+    }
+
+    public double getPermanentIdShare() {
+        return permanentIdShare;
     }
 
     public void checkOptions() {
@@ -337,6 +372,7 @@ public final class WorkloadOptions {
         checkRange("--load-concurrency", loadConcurrency, 0, 100_000);
         checkRange("--resend-share", resendShare, 0, 1);
         checkRange("--failed-guard-share", failedGuardShare, 0, 1);
+        checkRange("--permanent-id-share", permanentIdShare, 0, 1);
         createMix(0);
         if (!hasRealPlayers()
                 && (activePlayerCount != null || isColdStart || tradeShare != null || saveShare != null)) {

@@ -80,6 +80,7 @@ public final class BenchRun {
         hasHistory = options.hasHistory;
         sampler = new ServerSampler(connectionOptions.createSslContext());
         this.context = context;
+        context.setPermanentIdShare(workloadOptions.getPermanentIdShare());
         this.cluster = cluster;
         this.progress = progress;
         requests = new BlockingRequests(context, RECOVERY_TIMEOUT, workloadOptions.getLoadConcurrency());
@@ -152,6 +153,15 @@ public final class BenchRun {
         Topology current = getCluster().getTopology();
         context.setShardGroupIds(current.shardGroupIds());
         return current;
+    }
+
+    ProcessHandle findProcess(String nodeId) throws IOException {
+        return getCluster().listProcesses().stream()
+                .filter(process -> process.id().equals(nodeId) && process.pid() > 0)
+                .flatMap(process -> ProcessHandle.of(process.pid()).stream())
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the scenario needs --dir: nodeId=" + nodeId + " has no process on this machine"));
     }
 
     ServerSample sampleServers() {

@@ -75,7 +75,7 @@ final class FailoverScenario implements Scenario {
         if (!group.isHealthy()) {
             throw new IllegalArgumentException("groupId=" + groupId + " must be healthy before faults are injected");
         }
-        findProcess(run, group.primary());
+        run.findProcess(group.primary());
         List<Integer> shardGroupIds = topology.shardGroupIds();
         if (!shardGroupIds.contains(groupId) || shardGroupIds.stream().allMatch(id -> id == groupId)) {
             throw new IllegalArgumentException(
@@ -154,12 +154,12 @@ final class FailoverScenario implements Scenario {
             }
             case PAUSED_FOLLOWER, PAUSED_PRIMARY -> {
                 String nodeId = fault == Fault.PAUSED_PRIMARY ? group.primary() : group.syncFollower();
-                try (ProcessPause _ = new ProcessPause(findProcess(run, nodeId))) {
+                try (ProcessPause _ = new ProcessPause(run.findProcess(nodeId))) {
                     finishPhase(run);
                 }
             }
             case KILLED_PRIMARY -> {
-                findProcess(run, group.primary()).destroyForcibly();
+                run.findProcess(group.primary()).destroyForcibly();
                 killNanos.add(System.nanoTime());
                 finishPhase(run);
                 run.getCluster().startNode(group.primary());
@@ -183,15 +183,6 @@ final class FailoverScenario implements Scenario {
         } while (System.nanoTime() - deadlineNanos < 0);
         throw new IOException(
                 "groupId=" + groupId + " is not healthy after " + BenchRun.RECOVERY_TIMEOUT.toSeconds() + " s");
-    }
-
-    private static ProcessHandle findProcess(BenchRun run, String nodeId) throws IOException {
-        return run.getCluster().listProcesses().stream()
-                .filter(process -> process.id().equals(nodeId) && process.pid() > 0)
-                .flatMap(process -> ProcessHandle.of(process.pid()).stream())
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "the failover scenario needs --dir: nodeId=" + nodeId + " has no process on this machine"));
     }
 
     private static List<PhaseReport> listPhases(BenchReport report, String name) {

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  */
 final class HotShardScenario implements Scenario {
     private static final double DEFAULT_RATE = 8000;
-    private static final String HOT_STREAM = "hot";
+    static final String HOT_STREAM = "hot";
     private static final String BACKGROUND_STREAM = "background";
     private static final String REFUSED_WRITE = "write NOT_APPLIED TRYAGAIN";
 
@@ -127,6 +127,10 @@ final class HotShardScenario implements Scenario {
                 }
                 Window window = runMove(run, firstShardId + index / movesPerShard, index, baselineStartNanos);
                 windows.addWindow(window);
+                if (run.mover.hasTimedOutMove()) {
+                    phase.runControlInterval(TRANSITION_TIME.toNanos());
+                    break;
+                }
                 phase.runControlInterval(window.endNanos() - window.startNanos());
                 baselineStartNanos = window.endNanos();
             }
@@ -167,6 +171,7 @@ final class HotShardScenario implements Scenario {
 
     @Override
     public List<Check> evaluateChecks(BenchRun run, BenchReport report) {
+        OperationCosts.addFigures(report.phases().getFirst(), run.figures);
         PhaseReport moving = report.phases().get(1);
         StreamReport hot = moving.findStream(HOT_STREAM);
         MovesReport moves = report.moves();

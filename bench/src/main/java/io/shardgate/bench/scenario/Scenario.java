@@ -12,7 +12,7 @@ import java.util.List;
 public interface Scenario extends AutoCloseable {
     String NAMES = "game, real-players, hot-shard, stale-routers, lag-spike, failover, balancer, wide, login-burst,"
             + " overload, scan-flood, batch-job, hash-churn, key-listing, mass-deletion,"
-            + " trades, active-set or cold-shard";
+            + " trades, active-set, cold-shard, save-burst or paused-move";
 
     /** Runs before the options are checked and the dataset is created. */
     default void applyDefaults(WorkloadOptions options) {}
@@ -58,6 +58,8 @@ public interface Scenario extends AutoCloseable {
             case "trades" -> new TradesScenario();
             case "active-set" -> new ActiveSetScenario();
             case "cold-shard" -> new ColdShardScenario();
+            case "save-burst" -> new SaveBurstScenario();
+            case "paused-move" -> new PausedMoveScenario();
             default -> throw new IllegalArgumentException("scenario='" + name + "' must be " + NAMES);
         };
     }

@@ -6,6 +6,7 @@ import io.shardgate.bench.ClusterControl.Topology;
 import io.shardgate.bench.load.WriteWindow;
 import io.shardgate.bench.report.MovesReport.MoveReport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -21,6 +22,7 @@ final class ShardMover {
     private static final Duration FAILURE_BACKOFF = Duration.ofMillis(500);
     private static final Duration LAST_MOVE_TIMEOUT = Duration.ofMinutes(2);
     private static final int BUSY_PLAYER_COUNT = 32;
+    private static final String TIMED_OUT_PHASE = "TIMEOUT";
 
     private final BenchRun run;
     private final Queue<Move> moves = new ConcurrentLinkedQueue<>();
@@ -39,6 +41,11 @@ final class ShardMover {
             long copyNanos,
             long switchNanos,
             WriteWindow window) {
+        /** The cluster still runs such a move. */
+        boolean hasTimedOut() {
+            return state.phase().equals(TIMED_OUT_PHASE);
+        }
+
         MoveReport createReport() {
             return new MoveReport(
                     shardId,
@@ -64,6 +71,10 @@ final class ShardMover {
         return moves.stream().map(Move::createReport).toList();
     }
 
+    boolean hasTimedOutMove() {
+        return moves.stream().anyMatch(Move::hasTimedOut);
+    }
+
     int countMoves() {
         return moves.size();
     }
@@ -85,6 +96,7 @@ final class ShardMover {
         int sourceId = -1;
         int targetId = -1;
         MoveState state;
+        Duration timeout = run.scenarioOptions.getMoveTimeout();
         AtomicLong copyNanos = new AtomicLong();
         AtomicLong switchNanos = new AtomicLong();
         WriteWindow window = run.getContext().beginWindow(shardId);
@@ -95,6 +107,10 @@ final class ShardMover {
             sourceId = topology.shardGroupIds().get(shardId);
             targetId = groupIds.get(Math.floorMod(groupIds.indexOf(sourceId) + groupOffset, groupIds.size()));
             state = run.getCluster().moveShard(run.scenarioOptions.createMoveRequest(shardId, targetId), progress -> {
+                if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                    throw new UncheckedIOException(new IOException("phase=" + progress.phase()
+                            + " continues after --move-timeout=" + timeout.toSeconds() + "s"));
+                }
                 if (!progress.phase().equals("COPYING")) {
                     copyNanos.compareAndSet(0, System.nanoTime() - startNanos);
                 }
@@ -102,6 +118,9 @@ final class ShardMover {
                     switchNanos.compareAndSet(0, System.nanoTime() - startNanos);
                 }
             });
+        } catch (UncheckedIOException e) {
+            state = new MoveState(
+                    TIMED_OUT_PHASE, 0, List.of(), String.valueOf(e.getCause().getMessage()));
         } catch (IOException e) {
             state = new MoveState("ERROR", 0, List.of(), String.valueOf(e.getMessage()));
         }
@@ -117,7 +136,7 @@ final class ShardMover {
         int groupCount = run.refreshTopology().groups().size();
         AtomicBoolean isStopped = new AtomicBoolean();
         FutureTask<Boolean> task = new FutureTask<>(() -> {
-            while (!isStopped.get()) {
+            while (!isStopped.get() && !hasTimedOutMove()) {
                 moveThereAndBack(groupCount, isStopped);
             }
             return true;
