@@ -6,7 +6,7 @@ import io.shardgate.bench.ClusterControl.Topology;
 import io.shardgate.bench.load.WriteWindow;
 import io.shardgate.bench.report.MovesReport.MoveReport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.concurrent.CancellationException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -108,8 +108,8 @@ final class ShardMover {
             targetId = groupIds.get(Math.floorMod(groupIds.indexOf(sourceId) + groupOffset, groupIds.size()));
             state = run.getCluster().moveShard(run.scenarioOptions.createMoveRequest(shardId, targetId), progress -> {
                 if (System.nanoTime() - startNanos > timeout.toNanos()) {
-                    throw new UncheckedIOException(new IOException("phase=" + progress.phase()
-                            + " continues after --move-timeout=" + timeout.toSeconds() + "s"));
+                    throw new CancellationException("phase=" + progress.phase()
+                            + " continues after --move-timeout=" + timeout.toSeconds() + "s");
                 }
                 if (!progress.phase().equals("COPYING")) {
                     copyNanos.compareAndSet(0, System.nanoTime() - startNanos);
@@ -118,9 +118,9 @@ final class ShardMover {
                     switchNanos.compareAndSet(0, System.nanoTime() - startNanos);
                 }
             });
-        } catch (UncheckedIOException e) {
+        } catch (CancellationException e) {
             state = new MoveState(
-                    TIMED_OUT_PHASE, 0, List.of(), String.valueOf(e.getCause().getMessage()));
+                    TIMED_OUT_PHASE, 0, List.of(), String.valueOf(e.getMessage()));
         } catch (IOException e) {
             state = new MoveState("ERROR", 0, List.of(), String.valueOf(e.getMessage()));
         }
