@@ -6,10 +6,10 @@ import io.shardgate.bench.ClusterControl.Topology;
 import io.shardgate.bench.load.WriteWindow;
 import io.shardgate.bench.report.MovesReport.MoveReport;
 import java.io.IOException;
-import java.util.concurrent.CancellationException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -108,8 +108,8 @@ final class ShardMover {
             targetId = groupIds.get(Math.floorMod(groupIds.indexOf(sourceId) + groupOffset, groupIds.size()));
             state = run.getCluster().moveShard(run.scenarioOptions.createMoveRequest(shardId, targetId), progress -> {
                 if (System.nanoTime() - startNanos > timeout.toNanos()) {
-                    throw new CancellationException("phase=" + progress.phase()
-                            + " continues after --move-timeout=" + timeout.toSeconds() + "s");
+                    throw new CancellationException("phase=" + progress.phase() + " continues after --move-timeout="
+                            + timeout.toSeconds() + "s");
                 }
                 if (!progress.phase().equals("COPYING")) {
                     copyNanos.compareAndSet(0, System.nanoTime() - startNanos);
@@ -119,8 +119,7 @@ final class ShardMover {
                 }
             });
         } catch (CancellationException e) {
-            state = new MoveState(
-                    TIMED_OUT_PHASE, 0, List.of(), String.valueOf(e.getMessage()));
+            state = new MoveState(TIMED_OUT_PHASE, 0, List.of(), String.valueOf(e.getMessage()));
         } catch (IOException e) {
             state = new MoveState("ERROR", 0, List.of(), String.valueOf(e.getMessage()));
         }
