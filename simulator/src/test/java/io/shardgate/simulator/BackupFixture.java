@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.FormatRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -13,6 +14,7 @@ import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.OlderDataEditor;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -47,22 +49,29 @@ abstract class BackupFixture {
         this(settings, FormatLevels.MAX_SUPPORTED);
     }
 
-    /** The cluster is created at {@code formatLevel}, and runs this release from its next start. */
+    /** The {@link #backup} has {@code formatLevel}. */
     BackupFixture(ClusterSettings settings, int formatLevel) {
         cluster = new SimulatedCluster(context, settings);
         router = cluster.getRouters().getFirst();
-        // A cluster starts above level 3 only if no process supports a later level than the coordinators.
-        List<? extends Host> limitedHosts =
-                formatLevel >= FormatLevels.UNIQUE_SEQUENCES ? cluster.getHosts() : cluster.getCoordinators();
-        limitedHosts.forEach(host -> host.setMaxFormatLevel(formatLevel));
+        cluster.getHosts().forEach(host -> host.setMaxFormatLevel(Math.max(formatLevel, FormatLevels.MIN_RUNNING)));
         cluster.createCluster();
-        limitedHosts.forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
+        cluster.getHosts().forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
         cluster.waitUntilHealthy();
         runForSeconds(2);
         assertThat(runCommand("SET", KEY, "saved")).isEqualTo("OK");
+        if (formatLevel < FormatLevels.MIN_RUNNING) {
+            lowerFormatLevel(formatLevel);
+        }
         backup = takeBackup();
         startServers();
         assertThat(runCommand("SET", KEY, "undone")).isEqualTo("OK");
+    }
+
+    private void lowerFormatLevel(int formatLevel) {
+        stopServers();
+        cluster.listStorageHosts().forEach(host -> OlderDataEditor.lowerFormatLevel(host.getImage(), formatLevel));
+        editMetadata(stored ->
+                List.of(new FormatRecord(formatLevel), stored.cluster().withAutomaticSplits(false)));
     }
 
     /** Leaves the servers stopped. */

@@ -11,10 +11,10 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** At format level 4, a copy in other data directories runs with the original's archive. */
+/** Before an upgrade, a copy in other data directories runs with the original's archive. */
 class CopyBeforeUpgradeTest extends ClusterCopyFixture {
     CopyBeforeUpgradeTest() {
-        super(FormatLevels.TRANSACTIONS);
+        super(FormatLevels.MIN_RUNNING);
     }
 
     @Test
@@ -77,7 +77,7 @@ class CopyBeforeUpgradeTest extends ClusterCopyFixture {
     private void assertCopyAddsNoTrustedPoint(ClusterArchive archive) throws IOException {
         Backup original = takeBackup();
         PointName lastOriginalName = archive.listPoints().getLast();
-        assertThat(archive.readPoint(lastOriginalName).formatLevel()).isEqualTo(FormatLevels.TRANSACTIONS);
+        assertThat(archive.readPoint(lastOriginalName).formatLevel()).isEqualTo(FormatLevels.MIN_RUNNING);
 
         cluster.listStorageHosts().forEach(StorageHost::recreateDataDirectory);
         runFromFiles(original, "copy");
