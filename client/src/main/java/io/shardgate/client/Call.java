@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.shardgate.protocol.CallSequences;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RequestIds;
@@ -183,7 +182,7 @@ final class Call<T extends @Nullable Object> {
     }
 
     /** {@code digits} is scratch space of at least 20 bytes. */
-    void encodeRequest(int callId,  RespWriter output, byte[] digits) {
+    void encodeRequest(int callId, RespWriter output, byte[] digits) {
         if (isFoldExact) {
             isFoldExact = false;
         }
@@ -192,7 +191,7 @@ final class Call<T extends @Nullable Object> {
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
         if (!participantEntries.isEmpty()) {
-            
+
             output.writeBulkString(participantEntries.entrySet().stream()
                     .map(entry -> entry.getKey() + "=" + entry.getValue())
                     .collect(Collectors.joining(",", sequence + ",", "")));
@@ -391,7 +390,8 @@ final class Call<T extends @Nullable Object> {
                     if (id == SessionSummaries.ENTRY_ID) {
                         entries.addSummary(participantSequence, entryShardId);
                     } else {
-                        entries.addParticipant(id, participantSequence, participantEntries.getOrDefault(id, NO_SEQUENCE));
+                        entries.addParticipant(
+                                id, participantSequence, participantEntries.getOrDefault(id, NO_SEQUENCE));
                     }
                 });
             }

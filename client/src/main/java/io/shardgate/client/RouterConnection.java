@@ -17,7 +17,6 @@ final class RouterConnection extends RespConnection {
     private static final int NAMED_PUSH_ELEMENT_COUNT = 2;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-
     private final CallDispatcher dispatcher;
     private final long routerTimeoutNanos;
     private final byte[] digits = new byte[20];
@@ -108,7 +107,7 @@ final class RouterConnection extends RespConnection {
         int callId = freeIds[pendingCount++];
         callsById[callId] = call;
         call.lastConnection = this;
-        call.encodeRequest(callId,  getOutput(), digits);
+        call.encodeRequest(callId, getOutput(), digits);
         return getOutput().getSize();
     }
 
@@ -138,7 +137,16 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName, "TRANSACTIONS", "SPLITS", "ENTRIES");
+        sendCommand(
+                "MULTIPLEX",
+                "FRAGMENTS",
+                "DEADLINES",
+                "POOLS",
+                "CLIENT",
+                dispatcher.clientName,
+                "TRANSACTIONS",
+                "SPLITS",
+                "ENTRIES");
     }
 
     @Override

@@ -25,12 +25,11 @@ public final class FoldedSequences {
     /** The value covers every write that the session has made or seen in the shard. No node and no token's text has this kind. */
     private static final long EXACT_KIND = 0x52;
 
-
     private FoldedSequences() {}
 
     /** Returns whether the entry is open-ended, and its value is not a sequence. */
     public static boolean lacksSequence(long sequence) {
-        return getKind(sequence) == TIME_KIND ;
+        return getKind(sequence) == TIME_KIND;
     }
 
     /** Returns the entry of a session that has sent {@code sequence} to a child while no later recovery could precede {@code timeMillis}. */
@@ -117,8 +116,7 @@ public final class FoldedSequences {
     }
 
     /** Returns whether the session of {@code foldedSequence} began before a forced recovery. One without a time has the initial summary's. */
-    public static boolean precedesRecovery(
-            long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis) {
+    public static boolean precedesRecovery(long foldedSequence, long lastSkippedSequence, long recoveryTimeMillis) {
         long timeMillis = Math.max(SessionSummaries.INITIAL, recoveryTimeMillis);
         return (foldedSequence & VALUE_MASK)
                 <= (getKind(foldedSequence) == TIME_KIND ? timeMillis : lastSkippedSequence);

@@ -37,7 +37,9 @@ class OlderLevelTest extends BackupFixture {
     @Test
     void electionRaisesTheLevelWithoutOneMember() {
         StorageHost absent = cluster.getGroupHosts(0).getLast();
-        cluster.getHosts().stream().filter(host -> !host.isRunning() && !host.equals(absent)).forEach(Host::startProcess);
+        cluster.getHosts().stream()
+                .filter(host -> !host.isRunning() && !host.equals(absent))
+                .forEach(Host::startProcess);
         runForSeconds(10);
         // The copied files have no continuity records.
         cluster.runCommand(new AdminCommand.ResumeGroups(List.of(0)), AdminResult.Done.class);
@@ -47,7 +49,8 @@ class OlderLevelTest extends BackupFixture {
         cluster.waitUntilHealthy();
         runForSeconds(2);
         assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(FormatLevels.MIN_RUNNING);
-        assertThat(cluster.listStorageHosts()).allMatch(host -> host.getStatus().formatLevel() == FormatLevels.MIN_RUNNING);
+        assertThat(cluster.listStorageHosts())
+                .allMatch(host -> host.getStatus().formatLevel() == FormatLevels.MIN_RUNNING);
     }
 
     @Test

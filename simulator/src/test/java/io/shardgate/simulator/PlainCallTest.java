@@ -6,16 +6,11 @@ import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionSummaries;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.runtime.Fault;
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends calls without {@code ENTRIES}, and tokens that a client of that mode has exported. */
 class PlainCallTest extends RecoveryFixture {
@@ -39,17 +34,20 @@ class PlainCallTest extends RecoveryFixture {
     }
 
     @Test
-void tradeIsRefusedAfterALostWriteOnlyWithTheEntryOfItsShard() {
-long lostEntry = getSequence(loseWrite(this::incrementCounter));
+    void tradeIsRefusedAfterALostWriteOnlyWithTheEntryOfItsShard() {
+        long lostEntry = getSequence(loseWrite(this::incrementCounter));
 
-assertThat(runCall(PLAIN_HANDSHAKE, lostEntry + " 0 refused TXN 2 INCR " + key + " 2 INCR " + otherKey).getElement(2))
-.matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
-assertThat(runCall(PLAIN_HANDSHAKE + " ENTRIES", "-1,0=" + lostEntry + " 0 trade " + formatTrade()).getElement(2))
-.matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
-assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2)).hasToString("[1, [OK, OK]]");
-}
+        assertThat(runCall(PLAIN_HANDSHAKE, lostEntry + " 0 refused TXN 2 INCR " + key + " 2 INCR " + otherKey)
+                        .getElement(2))
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+        assertThat(runCall(PLAIN_HANDSHAKE + " ENTRIES", "-1,0=" + lostEntry + " 0 trade " + formatTrade())
+                        .getElement(2))
+                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
+        assertThat(runCall(PLAIN_HANDSHAKE, "-1 0 trade " + formatTrade()).getElement(2))
+                .hasToString("[1, [OK, OK]]");
+    }
 
-/** Another client has imported the token of the other test. */
+    /** Another client has imported the token of the other test. */
     @Test
     void entryFromAClientWithoutTransactionsCoversItsTradeInACall() {
         long entry = getNewEntry(runCall("MULTIPLEX POOLS", "-1 0 first SET " + key + " old"));

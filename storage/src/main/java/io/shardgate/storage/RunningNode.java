@@ -99,7 +99,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final ReceiptService receipts;
     private final BackupService backup;
     private final FormatLevelGate levelGate;
-private final StatusReporter reporter;
+    private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
     private final Peer self;
     /** Present exactly while the node is a serving primary. */
@@ -136,7 +136,7 @@ private final StatusReporter reporter;
         this.recovery = new RecoveryService(context, data, roles);
         this.receipts = new ReceiptService(context, data, roles, requests);
         this.levelGate = new FormatLevelGate(data);
-this.reporter = new StatusReporter(context, data, roles, levelGate);
+        this.reporter = new StatusReporter(context, data, roles, levelGate);
         this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
@@ -325,9 +325,11 @@ this.reporter = new StatusReporter(context, data, roles, levelGate);
         FormatLevels.checkSupported(
                 "the cluster", formatLevel, context.environment().getMaxFormatLevel());
         if (levelGate.recordClusterLevel(formatLevel)) {
-coordinator.requestHeartbeat(true);
-}
-Primary primary = roles.findServingPrimary(); if (primary != null) { primary.raiseFormatLevel(formatLevel);
+            coordinator.requestHeartbeat(true);
+        }
+        Primary primary = roles.findServingPrimary();
+        if (primary != null) {
+            primary.raiseFormatLevel(formatLevel);
         }
     }
 

@@ -33,7 +33,7 @@ final class StatusReporter {
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
-private final FormatLevelGate levelGate;
+    private final FormatLevelGate levelGate;
     private final Map<Integer, Long> reportedReadCounts = new HashMap<>();
     private final Map<Integer, Long> reportedScannedKeyCounts = new HashMap<>();
     private @Nullable LogPosition shardBase;
@@ -42,7 +42,7 @@ private final FormatLevelGate levelGate;
         this.context = context;
         this.data = data;
         this.roles = roles;
-this.levelGate = levelGate;
+        this.levelGate = levelGate;
         Metrics metrics = context.getMetrics();
         metrics.registerGauge("shardgate_unapplied_entries", "Entries logged but not applied", this::countUnapplied);
         metrics.registerGauge(

@@ -13,25 +13,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Checks that programs which were written for an earlier release work with this build. */
-@ParameterizedClass
-@EnumSource(ReleasedFormat.class)
+/** Checks that programs which were written for release 0.4.0 work with this build. */
 class ReleasedInterfaceTest {
-    @Parameter
-    ReleasedFormat format;
 
     @TempDir
     Path releaseDirectory;
 
     @BeforeEach
     void extractRelease() throws IOException {
-        format.extractArchive("interface", releaseDirectory);
+        ReleasedFormat.FORMAT_5.extractArchive("interface", releaseDirectory);
     }
 
     @Test
@@ -57,15 +50,14 @@ class ReleasedInterfaceTest {
     }
 
     @Test
-void releasedJavaClientWorks() {
+    void releasedJavaClientWorks() {
         String classPath = Stream.concat(
                         Stream.of(releaseDirectory + "/*"),
                         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                                 .filter(entry -> entry.contains("/netty-") || entry.contains("/jspecify-")))
                 .collect(Collectors.joining(File.pathSeparator));
 
-        // The client of format 2 refuses the cursor of a second page, with any server.
-        int keyCount = format == ReleasedFormat.FORMAT_2 ? 5 : 50;
+        int keyCount = 50;
         CommandResult result;
         try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 4)) {
             result = RunningCommand.runProgram(

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
-import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record MetadataEpoch(
         @Tag(1) long id,
-        
 
         @Tag(value = 600, level = FormatLevels.WRITE_WITNESSES) @Nullable
         WitnessRequest request,
@@ -27,7 +24,7 @@ public record MetadataEpoch(
     public static final MetadataEpoch NONE = new MetadataEpoch(0);
 
     public MetadataEpoch(long id) {
-this(id, null, null);
+        this(id, null, null);
     }
 
     public boolean hasWriteWitnesses() {

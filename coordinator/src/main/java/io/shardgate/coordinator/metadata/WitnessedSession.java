@@ -50,8 +50,7 @@ public final class WitnessedSession {
         this.idSupplier = idSupplier;
         isFencing = stored.hasWriteWitnesses();
         WitnessRequest request = isFencing ? requireNonNull(stored.request()) : WitnessRequest.INITIAL;
-        epoch = new MetadataEpoch(
-                stored.id(), request.createFence(idSupplier.getAsLong()), stored.uptime());
+        epoch = new MetadataEpoch(stored.id(), request.createFence(idSupplier.getAsLong()), stored.uptime());
     }
 
     public static boolean isApplicable(int formatLevel, int coordinatorCount) {
@@ -200,13 +199,14 @@ public final class WitnessedSession {
         }
         isFencing = false;
         return prepareEpoch(new MetadataEpoch(
-                idSupplier.getAsLong(), WitnessRequest.INITIAL.createFence(idSupplier.getAsLong()),
+                idSupplier.getAsLong(),
+                WitnessRequest.INITIAL.createFence(idSupplier.getAsLong()),
                 QuorumUptime.INITIAL));
     }
 
     private Step prepareWrite(List<Long> witnessIds, List<Long> formerWitnessIds, QuorumUptime uptime) {
-        return prepareEpoch(new MetadataEpoch(
-                epoch.id(), getRequest().createWrite(witnessIds, formerWitnessIds), uptime));
+        return prepareEpoch(
+                new MetadataEpoch(epoch.id(), getRequest().createWrite(witnessIds, formerWitnessIds), uptime));
     }
 
     private Step prepareEpoch(MetadataEpoch next) {

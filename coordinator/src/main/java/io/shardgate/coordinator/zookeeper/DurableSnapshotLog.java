@@ -13,7 +13,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
@@ -33,8 +32,7 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     /** Includes the appended transactions, so it is written only after they are synced. */
     private DurableProgress progress;
 
-    DurableSnapshotLog(Path directory, DurableProgress progress)
-            throws IOException {
+    DurableSnapshotLog(Path directory, DurableProgress progress) throws IOException {
         super(directory.toFile(), directory.toFile());
         this.progress = progress;
     }

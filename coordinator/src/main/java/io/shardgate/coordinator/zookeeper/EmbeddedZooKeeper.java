@@ -9,7 +9,6 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.common.Time;
@@ -58,11 +57,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final UnauthenticatedClients unauthenticatedClients;
     private long electionStartNanos = System.nanoTime();
 
-    EmbeddedZooKeeper(
-            ZooKeeperSettings settings,
-            Ensemble ensemble,
-            DurableProgress progress)
-            throws IOException {
+    EmbeddedZooKeeper(ZooKeeperSettings settings, Ensemble ensemble, DurableProgress progress) throws IOException {
         this.settings = settings;
         this.directory = EnsembleFile.getDirectory(settings.dataDirectory());
         QuorumPeerConfig config = createConfig(ensemble);

@@ -8,13 +8,9 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -132,7 +128,7 @@ final class EnsembleSupervisor implements AutoCloseable {
         hasPosition = hasPosition || database.tree() != null;
         try (watchdog;
                 MemberContinuity opened = new MemberContinuity(settings);
-                MemberReports startedPeers = new MemberReports(settings,  this::getReport)) {
+                MemberReports startedPeers = new MemberReports(settings, this::getReport)) {
             continuity = opened;
             peers = startedPeers;
             watchdog.startChecks();
@@ -225,8 +221,7 @@ final class EnsembleSupervisor implements AutoCloseable {
 
     /** Returns when the server has stopped, which takes until a blocked disk works again. */
     private void runServer(DurableProgress progress) throws IOException, InterruptedException {
-        try (EmbeddedZooKeeper started =
-                new EmbeddedZooKeeper(settings, ensemble, progress)) {
+        try (EmbeddedZooKeeper started = new EmbeddedZooKeeper(settings, ensemble, progress)) {
             server = started;
             firstStart.countDown();
             while (findLaterEnsemble() == null) {

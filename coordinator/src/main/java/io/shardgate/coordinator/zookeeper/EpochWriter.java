@@ -26,7 +26,7 @@ final class EpochWriter {
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
-private final ZooKeeper handle;
+    private final ZooKeeper handle;
     private final FencedSession session;
     private final @Nullable WitnessChannel channel;
     private final int coordinatorCount;
@@ -37,7 +37,6 @@ private final ZooKeeper handle;
     EpochWriter(
             ZooKeeper handle,
             FencedSession session,
-            
             @Nullable WitnessChannel channel,
             int coordinatorCount,
             BooleanSupplier isLeader) {
@@ -49,18 +48,17 @@ private final ZooKeeper handle;
     }
 
     static long createRandomId() {
-return RANDOM.nextLong(1, Long.MAX_VALUE);
-}
+        return RANDOM.nextLong(1, Long.MAX_VALUE);
+    }
 
-/** Stores the epoch of an election that has read {@code contents}. */
-    boolean selectEpoch(Map<String, byte[]> contents)
-            throws KeeperException, InterruptedException {
+    /** Stores the epoch of an election that has read {@code contents}. */
+    boolean selectEpoch(Map<String, byte[]> contents) throws KeeperException, InterruptedException {
         MetadataEpoch stored = session.getStoredEpoch();
         if (!stored.hasWriteWitnesses() || !needsWitnesses(contents)) {
             if (mayPrecedeUpgrade(contents) && !resetWitnesses()) {
-return false;
-}
-session.writeEpoch(new MetadataEpoch(createRandomId()));
+                return false;
+            }
+            session.writeEpoch(new MetadataEpoch(createRandomId()));
         }
         if (!awaitEffect(contents)) {
             return false;

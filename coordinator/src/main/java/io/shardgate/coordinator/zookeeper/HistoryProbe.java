@@ -2,7 +2,6 @@ package io.shardgate.coordinator.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.coordinator.metadata.RestartWitness;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -10,7 +9,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -50,11 +48,7 @@ final class HistoryProbe implements AutoCloseable {
     private final Thread acceptor;
 
     /** {@code callerListener} receives the address of each caller, before its answer. */
-    HistoryProbe(
-            ZooKeeperSettings settings,
-            
-            Supplier<MemberReport> ownReport,
-            Consumer<String> callerListener)
+    HistoryProbe(ZooKeeperSettings settings, Supplier<MemberReport> ownReport, Consumer<String> callerListener)
             throws IOException {
         this.settings = settings;
         this.ownReport = ownReport;

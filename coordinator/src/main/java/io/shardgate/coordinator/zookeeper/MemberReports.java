@@ -3,7 +3,6 @@ package io.shardgate.coordinator.zookeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shardgate.coordinator.metadata.RestartWitness;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -14,10 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +40,7 @@ final class MemberReports implements AutoCloseable {
 
     private final HistoryProbe probe;
 
-    MemberReports(ZooKeeperSettings settings,  Supplier<MemberReport> ownReport)
-            throws IOException {
+    MemberReports(ZooKeeperSettings settings, Supplier<MemberReport> ownReport) throws IOException {
         this.ownReport = ownReport;
         probe = new HistoryProbe(settings, ownReport, address -> callNanosByAddress.put(address, System.nanoTime()));
         var _ = timer.scheduleWithFixedDelay(this::queryPeers, 0, PROBE_INTERVAL_MILLIS, MILLISECONDS);

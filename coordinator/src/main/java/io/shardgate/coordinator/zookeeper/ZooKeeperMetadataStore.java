@@ -222,9 +222,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private void runWorker(Listener listener) {
         try (AutoCloseable _ = prepareFiles();
                 EnsembleSupervisor server = supervisor;
-                MemberContinuity externalContinuity = server == null && hasWriteWitness()
-                        ? new MemberContinuity(settings)
-                        : null) {
+                MemberContinuity externalContinuity =
+                        server == null && hasWriteWitness() ? new MemberContinuity(settings) : null) {
             if (server != null) {
                 server.startServer();
             } else if (ZooKeeperClients.needsAcl(settings)) {
@@ -368,8 +367,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         candidateNames = Set.of();
         reportCandidates(handle, listener);
         BooleanSupplier isLeader = () -> !isClosed && latch.hasLeadership() && electionPath.equals(latch.getOurPath());
-        EpochWriter writer = new EpochWriter(
-                handle, session,  witnessChannel, getCoordinatorCount(), isLeader);
+        EpochWriter writer = new EpochWriter(handle, session, witnessChannel, getCoordinatorCount(), isLeader);
         if (!writer.selectEpoch(contents)) {
             return;
         }

@@ -119,7 +119,7 @@ class DatabaseRecoveryTest {
     @Test
     void truncationAlsoRemovesTransactionsFromASnapshot() throws IOException {
         Database database = new DatabaseRecovery(directory).recoverDatabase();
-        DurableSnapshotLog files = new DurableSnapshotLog(directory, database.progress(), _ -> {});
+        DurableSnapshotLog files = new DurableSnapshotLog(directory, database.progress());
         // A server that wins an election writes a snapshot before its last transactions have committed.
         files.save(database.tree(), new ConcurrentHashMap<>(), true);
         assertThat(files.truncateLog(ZxidUtils.makeZxid(3, 2))).isTrue();

@@ -5,15 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.codec.FormatLevels;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class EmbeddedWriteWitnessTest extends EnsembleTestBase {
     /** The empty member probes the other two before they have a quorum. */
     @Test
     void epochContinuesThroughARestartOfAllMembersOfWhichOneIsEmpty() throws Exception {
         List<TestCandidate> members = startEnsemble(null, null);
-        long formerEpoch = runWrites(3, elected -> elected.writeFormatLevel(FormatLevels.WRITE_WITNESSES)).metadataEpoch;
+        long formerEpoch =
+                runWrites(3, elected -> elected.writeFormatLevel(FormatLevels.WRITE_WITNESSES)).metadataEpoch;
         awaitWriteWitnesses(members.getFirst().settings, List.of());
         members.forEach(this::stopCandidate);
 

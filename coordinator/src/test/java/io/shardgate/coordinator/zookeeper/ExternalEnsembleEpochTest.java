@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
@@ -71,9 +70,7 @@ class ExternalEnsembleEpochTest extends EnsembleTestBase {
                             ZooKeeperMetadataStore.FORMAT_PATH,
                             StoredMetadata.encodeEntry(new FormatRecord(formatLevel), formatLevel));
             client.setData()
-                    .forPath(
-                            FencedSession.METADATA_PATH,
-                            FencedSession.EPOCH_CODEC.encodeRecord(new MetadataEpoch(7)));
+                    .forPath(FencedSession.METADATA_PATH, FencedSession.EPOCH_CODEC.encodeRecord(new MetadataEpoch(7)));
 
             TestCandidate alone = new TestCandidate(settings.getFirst());
             tenants.add(alone);

@@ -45,7 +45,14 @@ class MemberContinuityTest {
 
     private MemberContinuity openRecord(String directoryName) throws IOException {
         return new MemberContinuity(new ZooKeeperSettings(
-                Files.createDirectories(directory.resolve(directoryName)), "127.0.0.1", 7000, ADDRESS, List.of(ADDRESS), null, null, null,
+                Files.createDirectories(directory.resolve(directoryName)),
+                "127.0.0.1",
+                7000,
+                ADDRESS,
+                List.of(ADDRESS),
+                null,
+                null,
+                null,
                 new ContinuityDirectory(directory.resolve("records"))));
     }
 }

@@ -163,7 +163,7 @@ class MemberReplacementTest extends EnsembleTestBase {
         ZooKeeperSettings settings = members.get(index).settings;
         DatabaseRecovery recovery = new DatabaseRecovery(EnsembleFile.getDirectory(settings.dataDirectory()));
         return new EmbeddedZooKeeper(
-                settings, ensemble, recovery.recoverDatabase().progress(), _ -> {});
+                settings, ensemble, recovery.recoverDatabase().progress());
     }
 
     /** Connects to member {@code index} as the first server of {@code ensemble}. */

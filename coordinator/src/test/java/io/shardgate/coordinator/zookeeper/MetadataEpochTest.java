@@ -5,14 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.coordinator.metadata.MetadataEpoch;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.junit.jupiter.api.Test;
@@ -21,10 +16,10 @@ class MetadataEpochTest extends EnsembleTestBase {
     @Test
     void epochContinuesThroughSuccessiveRestartsOfTheElectedMember() throws Exception {
         ZooKeeperSettings settings = startEnsemble(null, null).getFirst().settings;
-runWrites(3, elected -> elected.writeFormatLevel(FormatLevels.WRITE_WITNESSES));
-awaitWriteWitnesses(settings, List.of());
-for (int round = 0; round < 2; round++) {
-TestCandidate elected = awaitElected(3);
+        runWrites(3, elected -> elected.writeFormatLevel(FormatLevels.WRITE_WITNESSES));
+        awaitWriteWitnesses(settings, List.of());
+        for (int round = 0; round < 2; round++) {
+            TestCandidate elected = awaitElected(3);
             stopCandidate(elected);
 
             assertThat(awaitElected(2).metadataEpoch).isEqualTo(elected.metadataEpoch);
@@ -34,18 +29,18 @@ TestCandidate elected = awaitElected(3);
     }
 
     @Test
-void eachElectionOfASingleCoordinatorStartsAnEpoch() throws Exception {
-startMember(0, 1, null, null);
-TestCandidate former = runWrites(1, elected -> elected.writeFormatLevel(FormatLevels.WRITE_WITNESSES));
+    void eachElectionOfASingleCoordinatorStartsAnEpoch() throws Exception {
+        startMember(0, 1, null, null);
+        TestCandidate former = runWrites(1, elected -> elected.writeFormatLevel(FormatLevels.WRITE_WITNESSES));
 
-stopCandidate(former);
-startCandidate(former.settings);
+        stopCandidate(former);
+        startCandidate(former.settings);
 
-assertThat(awaitElected(1).metadataEpoch).isNotIn(0L, former.metadataEpoch);
-}
+        assertThat(awaitElected(1).metadataEpoch).isNotIn(0L, former.metadataEpoch);
+    }
 
-@Test
-void restartOfAnExternalZooKeeperStartsAnEpoch() throws Exception {
+    @Test
+    void restartOfAnExternalZooKeeperStartsAnEpoch() throws Exception {
         try (TestCandidate tenant = new TestCandidate(createSettings(1, 3, startExternalEnsemble(), null, null))) {
             createAwait().until(() -> tenant.writeEntries(Map.of()));
             long formerEpoch = tenant.metadataEpoch;

@@ -20,7 +20,6 @@ public final class FormatLevels {
     /** The first level at which a storage node stores each state file twice. An earlier release would update only one copy. */
     public static final int DUPLICATE_STATE_FILES = 4;
 
-
     /** The first level at which a metadata write waits for a majority of the coordinators. An earlier release would tell none. */
     public static final int WRITE_WITNESSES = 5;
 

@@ -145,7 +145,8 @@ final class DataCommands {
                 collector.origin,
                 client.getClientHash(),
                 pending.deadlineNanos,
-                session == null ? null : session.token(), 0);
+                session == null ? null : session.token(),
+                0);
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH

@@ -1,7 +1,6 @@
 package io.shardgate.router.dispatch;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.router.dispatch.CallResult.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +79,7 @@ final class RequestErrors {
     /** Returns the error of a refusal that the router does not retry, or null. */
     static @Nullable CallResult findFinalError(RefusalReason reason, RoutedRequest request) {
         return switch (reason) {
-            case BAD_TOKEN ->
-                BAD_TOKEN;
+            case BAD_TOKEN -> BAD_TOKEN;
             case THROTTLED -> request.isOrdered ? null : THROTTLED;
             case NO_SPACE -> NO_SPACE;
             default -> null;

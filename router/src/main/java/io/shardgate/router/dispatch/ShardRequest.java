@@ -35,7 +35,7 @@ public record ShardRequest(
         int clientHash,
         long clientDeadlineNanos,
         @Nullable SessionToken participantEntries,
-        
+
         long readId) {
     public ShardRequest {
         // The session's entry does not cover a write whose reply was lost.
@@ -66,7 +66,8 @@ public record ShardRequest(
                 origin,
                 clientHash,
                 clientDeadlineNanos,
-                null, 0);
+                null,
+                0);
     }
 
     /** Returns a fresh read or a write of the router itself. */

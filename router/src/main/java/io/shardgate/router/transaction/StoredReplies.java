@@ -36,7 +36,6 @@ final class StoredReplies {
     private static final CallResult UNKNOWN_POOL =
             CallResult.createError(Status.TIMEOUT, "the router does not know the pool of a transaction's participant");
 
-
     private final TransactionContext context;
     private final BiConsumer<Long, Runnable> poolRefresher;
 
@@ -145,7 +144,6 @@ final class StoredReplies {
     /** An entry without a sequence would lower the vote to 0. */
     private boolean isCheckRequired(ShardRequest request, List<StoredVote> votes) {
         return context.routes().hasHadRecovery()
-                
                 || votes.stream().anyMatch(vote -> FoldedSequences.lacksSequence(findEntry(request, vote)));
     }
 
@@ -158,7 +156,7 @@ final class StoredReplies {
         byte[] key = requireNonNull(findPool(vote)).createKey(vote.slot());
         // This read waits for no lock.
         DataCommand read = CommitCommands.createVotesRead(key, key);
-        long deadlineNanos =  context.environment().getNanoTime() + CHECK_TIMEOUT_NANOS;
+        long deadlineNanos = context.environment().getNanoTime() + CHECK_TIMEOUT_NANOS;
         PartResults.collectResults(
                 entries.length,
                 (receiver, index) -> context.submitter()

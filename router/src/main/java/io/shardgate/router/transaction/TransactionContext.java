@@ -4,7 +4,6 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.runtime.Environment;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.admission.AdmissionLimits;

@@ -38,7 +38,7 @@ public final class MetadataEnsemble {
     private @Nullable Client leader;
     private @Nullable Client resignedClient;
     private long electionNumber;
-private long lastUnwitnessedEpochId;
+    private long lastUnwitnessedEpochId;
 
     private long writtenBytes;
 
@@ -286,8 +286,8 @@ private long lastUnwitnessedEpochId;
             };
             if (!formerEpoch.hasWriteWitnesses() || !needsWitnesses()) {
                 MetadataEpoch selected = new MetadataEpoch(++lastUnwitnessedEpochId);
-hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0;
-if (contents.containsKey(MetadataStore.FORMAT_KEY) && !needsWitnesses()) {
+                hasEndedUnwitnessedEpoch |= formerEpoch.id() != 0;
+                if (contents.containsKey(MetadataStore.FORMAT_KEY) && !needsWitnesses()) {
                     epochIdAfterReset = selected.id();
                     witnessed = WitnessedSession.createReset(COORDINATOR_COUNT, this::createRandomId);
                     selected = witnessed.getEpoch();

@@ -31,8 +31,7 @@ public final class LostRanges implements LostHistory {
         if (FoldedSequences.isFolded(sequence)) {
             return ranges.stream()
                     .anyMatch(range -> !range.isRestart()
-                            && FoldedSequences.precedesRecovery(
-                                    sequence, range.last(), range.recoveryTimeMillis()));
+                            && FoldedSequences.precedesRecovery(sequence, range.last(), range.recoveryTimeMillis()));
         }
         for (int i = ranges.size() - 1;
                 i >= 0 && sequence > 0 && sequence <= ranges.get(i).last();
