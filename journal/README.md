@@ -122,6 +122,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Disk space and descriptors](disk-space.md)
 - [Native memory of a storage node](native-memory.md)
 - [Formats that can change](formats.md)
+- [Running only at format level 5 and above](lowest-running-level.md)
 
 ## Speed and overload
 
