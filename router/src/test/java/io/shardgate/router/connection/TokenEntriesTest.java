@@ -123,11 +123,11 @@ class TokenEntriesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void syntaxErrorReturnsAFoldedEntryOnlyToAClientThatWouldDiscardIt(boolean supportsEntries) {
+    void syntaxErrorReturnsNoFoldedEntry(boolean supportsEntries) {
         client.sendCommands("MULTIPLEX TRANSACTIONS" + (supportsEntries ? " ENTRIES" : ""));
 
         assertThat(client.sendCommands("CALL 1 " + foldSequence(5) + " 0  GET b c"))
-                .startsWith("*3\r\n:1\r\n:" + (supportsEntries ? -1 : foldSequence(5)) + "\r\n-ERR ");
+                .startsWith("*3\r\n:1\r\n:-1\r\n-ERR ");
     }
 
     @ParameterizedTest
