@@ -10,7 +10,6 @@ import io.shardgate.disk.FileDisk;
 import io.shardgate.disk.store.NativeLibrary;
 import io.shardgate.storage.StorageNode;
 import io.shardgate.storage.shard.StoreLineage;
-import io.shardgate.transport.BackgroundAffinity;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Service;
 import io.shardgate.transport.StallReporter;
@@ -111,7 +110,6 @@ public final class StorageProcess extends ServerProcess {
         NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
         environment.prioritizeThreads(WorkerLane.LOG);
         environment.startWorkers(WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ, WorkerLane.BACKGROUND);
-        addResource(BackgroundAffinity.startUpdates());
         environment.execute(watchdog::beginRecovery);
         StorageNode node = environment.startStateMachine(
                 () -> new StorageNode(environment, disk, settings.createStorageSettings(), new ObjectStores()));

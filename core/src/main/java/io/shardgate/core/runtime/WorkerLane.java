@@ -16,7 +16,7 @@ public enum WorkerLane {
     CODEC(true),
     /** Calls to a backup's archive. They may hang, so neither the watchdog nor a shutdown waits for them, and they use no store. */
     ARCHIVE(false),
-    /** Reads for which no request waits. They may use only some of the cores. */
+    /** Reads for which no request waits. */
     BACKGROUND(false);
 
     private final boolean isSerial;

@@ -62,6 +62,7 @@ final class CheckpointServer {
     private final CoalescedTask pollTask;
     private final List<QueuedRequest> queuedRequests = new ArrayList<>();
     private final Set<Path> filesInVerification = new HashSet<>();
+    private final RelayCache emptyCache = new RelayCache();
     private int runningReadCount;
 
     /** {@code relays} is a live view of this node's copies. */
@@ -109,11 +110,24 @@ final class CheckpointServer {
             }
             receiver.sendMessage(new TransferRefusal(request.copyId(), "the checkpoint does not exist"));
         } else if (chunk == null) {
-            receiver.sendMessage(new FileListReply(request.copyId(), files.files()));
+            files.cache().enableCache();
+receiver.sendMessage(new FileListReply(request.copyId(), files.files()));
         } else if (!files.isValidRange(chunk)) {
             receiver.sendMessage(new TransferRefusal(request.copyId(), "invalid range in " + chunk));
-        } else if (runningReadCount < MAX_RUNNING_READS && files.isAvailable(chunk) && receiver.isWritable()) {
-            startRead(receiver, files.getPath(chunk.fileIndex()), chunk);
+        } else {
+            return receiver.isWritable() && files.isAvailable(chunk) && trySendChunk(receiver, files, chunk);
+        }
+        return true;
+    }
+
+    private boolean trySendChunk(Peer receiver, ServedFiles files, ChunkRequest request) {
+        ChunkReply cachedReply = files.cache().removeChunk(request);
+        if (cachedReply != null) {
+            receiver.sendMessage(cachedReply);
+            ChunkBuffers.releaseBuffer(cachedReply.data());
+            sentBytesCounter.accept(request.byteCount());
+        } else if (runningReadCount < MAX_RUNNING_READS) {
+            startRead(receiver, files.getPath(request.fileIndex()), request);
         } else {
             return false;
         }
@@ -123,7 +137,7 @@ final class CheckpointServer {
     private @Nullable ServedFiles findFiles(String checkpointId) {
         ServedCheckpoint checkpoint = checkpoints.findCheckpoint(checkpointId);
         if (checkpoint != null) {
-            return new ServedFiles(checkpoint.directory(), checkpoint.files(), _ -> Long.MAX_VALUE);
+            return new ServedFiles(checkpoint.directory(), checkpoint.files(), _ -> Long.MAX_VALUE, emptyCache);
         }
         for (CopyReceiver relay : relays) {
             ServedFiles files = relay.findServedFiles(checkpointId);

@@ -30,7 +30,7 @@ final class ChunkFetcher {
     private static final int MIN_WINDOW_CHUNKS = 16;
 
     /** Received chunks wait in direct memory while the disk is slower than the link. */
-    private static final int MAX_WINDOW_CHUNKS =
+    static final int MAX_WINDOW_CHUNKS =
             Math.clamp(Runtime.getRuntime().maxMemory() / 12 / ChunkBuffers.CAPACITY_BYTES, MIN_WINDOW_CHUNKS, 256);
 
     /** With Linux's default socket buffers, one connection keeps 2 to 3 MB in flight. */

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /** The files of a checkpoint that this node has created or is receiving. {@code availableBytes} maps a file's index to its readable prefix. */
-record ServedFiles(Path directory, List<CheckpointFile> files, IntToLongFunction availableBytes) {
+record ServedFiles(Path directory, List<CheckpointFile> files, IntToLongFunction availableBytes, RelayCache cache) {
     boolean hasFile(int fileIndex) {
         return fileIndex >= 0 && fileIndex < files.size();
     }

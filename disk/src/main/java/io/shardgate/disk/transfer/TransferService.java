@@ -50,7 +50,7 @@ public final class TransferService implements StateMachine {
             CopyReceiver receiver = new CopyReceiver(environment, storage, copy, server::serveRequests);
             receiversById.put(copyId, receiver);
             receiver.startCopy();
-            checkCopy(copy, receiver.getFetcher());
+            checkCopy(copy, receiver);
         });
         return copy;
     }
@@ -99,14 +99,14 @@ public final class TransferService implements StateMachine {
         }
     }
 
-    private void checkCopy(IncomingCopy copy, ChunkFetcher fetcher) {
+    private void checkCopy(IncomingCopy copy, CopyReceiver receiver) {
         if (copy.isRunning()) {
-            fetcher.checkStall();
+            receiver.getFetcher().checkStall();
         }
         if (copy.ownsFiles()) {
-            environment.scheduleTask(CHECK_INTERVAL_NANOS, () -> checkCopy(copy, fetcher));
+            environment.scheduleTask(CHECK_INTERVAL_NANOS, () -> checkCopy(copy, receiver));
         } else {
-            fetcher.releaseChunks();
+            receiver.releaseChunks();
             receiversById.remove(copy.getCopyId());
         }
     }
