@@ -35,9 +35,13 @@ public sealed interface MoveMessage extends Message {
                 : groupId == move.targetGroupId() && groupIdentity == move.targetGroupIdentity();
     }
 
-    /** Source primary to a source member: create a checkpoint at or after the move's pin. */
+    /**
+     * Source primary to a source member: create a checkpoint at or after the move's pin.
+     *
+     * @param minSequence the member replaces an earlier checkpoint, and serves that until then
+     */
     @Tag(40)
-    record ExportRequest(@Tag(15) MoveIdentity move) implements MoveMessage {}
+    record ExportRequest(@Tag(15) MoveIdentity move, @Tag(1000) long minSequence) implements MoveMessage {}
 
     /** The member does not lag, and is creating the checkpoint. */
     @Tag(146)
@@ -67,6 +71,8 @@ public sealed interface MoveMessage extends Message {
      * Source primary to the target members, repeated until the target imports.
      *
      * @param slowIntervalCount increases with each interval in which the source's commits were slower than without a copy
+     * @param minSequence at most that of {@code checkpoint}; a member resumes an uninstalled copy of an earlier one
+     * @param isProvisional the target should not install the checkpoint, because a later one may follow
      */
     @Tag(42)
     record MoveOffer(
@@ -74,21 +80,22 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) MovePlan plan,
             @Tag(4) List<SequenceRange> lostRanges,
             @Tag(5) @Nullable CheckpointLocation checkpoint,
-            @Tag(6) long slowIntervalCount)
+            @Tag(6) long slowIntervalCount, @Tag(1000) long minSequence, @Tag(1001) boolean isProvisional)
             implements MoveMessage {}
 
     /**
      * Target primary to a target member: copy the checkpoint, unless the member holds one of this move.
      *
      * @param checkpoint names the sender, which may be another target member
-     * @param mayInstall no other member needs this one as a relay
+     * @param mayInstall no other member needs this one as a relay, and no later checkpoint follows
+     * @param minSequence see {@link MoveOffer}
      */
     @Tag(43)
     record CopyRequest(
             @Tag(15) MoveIdentity move,
             @Tag(3) CheckpointLocation checkpoint,
             @Tag(4) long bytesPerSecond,
-            @Tag(5) boolean mayInstall)
+            @Tag(5) boolean mayInstall, @Tag(1000) long minSequence)
             implements MoveMessage {}
 
     /** {@code VERIFIED} is complete, but not yet installed. */
@@ -130,6 +137,7 @@ public sealed interface MoveMessage extends Message {
      * @param probeNanos repeats that of the {@link ChangeBatch} which this status answers directly; otherwise 0
      * @param isPreloading the target is still loading the shard's active records, and the switch waits for that
      * @param isHandoffKnown the target has received a {@link HandoffNotice}
+     * @param provisionalCheckpointId names the provisional checkpoint that all members have copied, or is empty
      */
     @Tag(45)
     record ImportStatus(
@@ -144,7 +152,7 @@ public sealed interface MoveMessage extends Message {
             @Tag(10) long medianCommitLatencyNanos,
             @Tag(11) long probeNanos,
             @Tag(12) boolean isPreloading,
-            @Tag(20) boolean isHandoffKnown)
+            @Tag(20) boolean isHandoffKnown, @Tag(1000) String provisionalCheckpointId)
             implements MoveMessage {}
 
     /**

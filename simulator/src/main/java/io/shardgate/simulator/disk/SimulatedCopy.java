@@ -66,6 +66,9 @@ final class SimulatedCopy implements CheckpointCopy {
         if (newCheckpoint.checkpointId().equals(checkpoint.checkpointId())) {
             copy.completedStepCount = Math.min(completedStepCount, STEP_COUNT - 1);
             copy.copiedRows = copiedRows;
+        } else if (newCheckpoint.nodeId().equals(checkpoint.nodeId()) && completedStepCount == STEP_COUNT) {
+            // The two checkpoints share most of their table files.
+            copy.completedStepCount = STEP_COUNT - 1;
         }
         return copy;
     }

@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 
 /** Converts the writes that a target lacks to bytes, from samples of the shard's running totals. Writes may have any mix of sizes. */
@@ -7,23 +8,29 @@ final class BacklogEstimator {
     /** Bounds the number of samples by the size of the pinned log, and the error of an estimate. */
     private static final long SAMPLE_INTERVAL_BYTES = 256 << 10;
 
-    private record Sample(long writeCount, long writtenBytes) {}
+    /** The shard's running totals, and its sequence, when the log was committed up to {@code logIndex}. */
+    record Sample(long writeCount, long writtenBytes, long sequence, long logIndex) {}
 
     private final ArrayDeque<Sample> laterSamples = new ArrayDeque<>();
     private Sample oldest;
     private Sample newest;
 
-    BacklogEstimator(long writeCount, long writtenBytes) {
-        oldest = new Sample(writeCount, writtenBytes);
-        newest = oldest;
-    }
+    BacklogEstimator(Sample first) { oldest = first; newest = first; }
 
-    void recordTotals(long writeCount, long writtenBytes) {
+    void recordSample(Sample sample) {
         Sample last = laterSamples.isEmpty() ? oldest : laterSamples.getLast();
-        if (writtenBytes - last.writtenBytes >= SAMPLE_INTERVAL_BYTES) {
+        if (sample.writtenBytes - last.writtenBytes >= SAMPLE_INTERVAL_BYTES) {
             laterSamples.add(newest);
         }
-        newest = new Sample(writeCount, writtenBytes);
+        newest = sample; }
+
+    /** Returns a log index that no write after {@code sequence} precedes, or 0 if no sample is that early. */
+    long findLogIndex(long sequence) {
+        return Stream.concat(Stream.of(oldest), laterSamples.stream())
+                .filter(sample -> sample.sequence <= sequence)
+                .mapToLong(Sample::logIndex)
+                .max()
+                .orElse(0);
     }
 
     /**

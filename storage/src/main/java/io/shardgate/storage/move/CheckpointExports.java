@@ -1,5 +1,8 @@
 package io.shardgate.storage.move;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Objects;
+import java.util.stream.Stream;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
@@ -25,6 +28,12 @@ public final class CheckpointExports {
         @Nullable
         CheckpointExport source;
 
+        /** Replaces {@link #source} once it has its checkpoint. */
+        @Nullable
+        CheckpointExport successor;
+
+        long minSequence;
+
         Export(MoveIdentity move, Peer requester) {
             this.move = move;
             this.requester = requester;
@@ -46,6 +55,7 @@ public final class CheckpointExports {
         }
         Export export = exportsByMove.computeIfAbsent(move, _ -> new Export(request.move(), sender));
         export.requester = sender;
+export.minSequence = request.minSequence();
         sendReply(export);
         updateExports();
     }
@@ -66,9 +76,8 @@ public final class CheckpointExports {
                 return false;
             } else if (shard.isInMove(move.moveId(), ShardPhase.HANDED_OFF)) {
                 return false;
-            } else if (export.source != null) {
-                export.source.closeExport();
             }
+            Stream.of(export.source, export.successor).filter(Objects::nonNull).forEach(CheckpointExport::closeExport);
             return true;
         });
     }
@@ -76,9 +85,28 @@ public final class CheckpointExports {
     private void startExport(Export export, ShardState shard) {
         boolean isBeingReplaced =
                 !shard.isDamaged() && !shard.getReplica().equals(data.replicas().findReplica(shard.getStoreId()));
-        if (export.source == null && !isBeingReplaced) {
+        if (isBeingReplaced) {
+            return;
+        } else if (export.source == null) {
             export.source = new CheckpointExport(data.replicas(), shard.getReplica());
             export.source.startExport(() -> sendReply(export));
+        } else if (export.successor == null && shard.getSequence() >= export.minSequence) {
+            CheckpointLocation checkpoint = export.source.getCheckpoint();
+            if (checkpoint != null && checkpoint.sequence() < export.minSequence) {
+                CheckpointExport successor = new CheckpointExport(data.replicas(), shard.getReplica());
+                export.successor = successor;
+                successor.startExport(() -> replaceSource(export, successor));
+            }
+        }
+    }
+
+    /** A successor that has failed stays, so that the move continues with the earlier checkpoint. */
+    private void replaceSource(Export export, CheckpointExport successor) {
+        if (successor.getCheckpoint() != null) {
+            requireNonNull(export.source).closeExport();
+            export.source = successor;
+            export.successor = null;
+            sendReply(export);
         }
     }
 

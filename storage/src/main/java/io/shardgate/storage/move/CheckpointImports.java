@@ -68,7 +68,7 @@ public final class CheckpointImports {
             return;
         }
         Import running = imports.get(storeId);
-        if (running == null || needsResumption(running, request.checkpoint())) {
+        if (running == null || needsResumption(running, request)) {
             CheckpointCopy copy = context.space()
                     .startCopy(request.checkpoint(), request.bytesPerSecond(), running == null ? null : running.copy);
             running = new Import(request, copy, sender, context.getNanoTime());
@@ -82,10 +82,10 @@ public final class CheckpointImports {
         pollImports();
     }
 
-    private boolean needsResumption(Import running, CheckpointLocation checkpoint) {
+    private boolean needsResumption(Import running, CopyRequest request) {
         return switch (running.copy.getState()) {
-            case RUNNING -> !running.checkpoint.equals(checkpoint);
-            case COMPLETED -> false;
+            case RUNNING -> !running.checkpoint.equals(request.checkpoint());
+            case COMPLETED -> running.checkpoint.sequence() < request.minSequence();
             case FAILED ->
                 context.getNanoTime() - running.startNanos > RETRY_DELAY_NANOS
                         && running.reportedState == CopyState.FAILED;

@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.codec.FormatLevels;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -45,7 +46,10 @@ final class CheckpointSelector {
     /** Two senders whose rates differ by less than this factor are limited by the link or the receiver. */
     private static final double SIMILAR_RATE_FACTOR = 1.5;
 
-    private enum ExportStep {
+    /** Only a small node or a simulation has a log cache that lowers it. */
+private static final long MIN_ROUND_BACKLOG_BYTES = 16 << 20;
+
+private enum ExportStep {
         REQUESTED,
         STARTED,
         SERVED
@@ -54,7 +58,8 @@ final class CheckpointSelector {
     private final MoveContext context;
     private final ShardState shard;
     private final MovePlan plan;
-    private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
+    private final CopyRounds rounds;
+private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
     private final TreeMap<String, Long> slowRatesByNodeId = new TreeMap<>();
     private final Set<String> timedOutNodeIds = new HashSet<>();
     private @Nullable Member exporter;
@@ -62,11 +67,14 @@ final class CheckpointSelector {
     private @Nullable CheckpointLocation checkpoint;
     private long requestedNanos;
     private long lastReplyNanos;
+/** The minimum sequence of the round to which {@link #checkpoint} belongs. */
+private long offeredMinSequence;
 
     CheckpointSelector(MoveContext context, ShardState shard, MovePlan plan) {
         this.context = context;
         this.shard = shard;
         this.plan = plan;
+this.rounds = new CopyRounds(Math.min(MIN_ROUND_BACKLOG_BYTES, context.node().settings().logCacheBytes() / 4));
     }
 
     @Nullable
@@ -74,14 +82,37 @@ final class CheckpointSelector {
         return checkpoint;
     }
 
-    /** {@code addedSlowIntervalCount} is a running total that slows the copy beyond what the commits ask for. */
-    MoveOffer createOffer(long addedSlowIntervalCount) {
+    /** {@code backlogBytes} is the size of the shard's writes since the checkpoint. */
+    MoveOffer createOffer(long backlogBytes) {
         return new MoveOffer(
                 plan.getIdentity(),
                 plan,
                 shard.getLostRanges(),
                 checkpoint,
-                context.primary().pollSlowIntervalCount() + addedSlowIntervalCount);
+                context.primary().pollSlowIntervalCount(),
+                offeredMinSequence,
+                isProvisional(backlogBytes));
+    }
+
+    /** Requests a later checkpoint if the target has copied the current one, and a further round is worthwhile. */
+    void handleProvisionalCopy(String checkpointId, long backlogBytes) {
+        if (exporter != null
+                && checkpoint != null
+                && checkpoint.checkpointId().equals(checkpointId)
+                && checkpoint.sequence() >= rounds.getMinSequence()
+                && isProvisional(backlogBytes)) {
+            LOGGER.info("moveId={} copies a later checkpoint, instead of backlogBytes={}", plan.moveId(), backlogBytes);
+            context.metrics().copyRoundCounter().accept(1);
+            rounds.beginRound(shard.getSequence(), backlogBytes, context.getNanoTime());
+            context.sendToMember(exporter, new ExportRequest(plan.getIdentity(), rounds.getMinSequence()));
+        }
+    }
+
+    private boolean isProvisional(long backlogBytes) {
+        return checkpoint != null
+                && context.data().state().getFormatLevel() >= FormatLevels.FILE_CATCH_UP
+                && rounds.isProvisional(
+                        checkpoint.sequence(), checkpoint.byteCount(), backlogBytes, context.getNanoTime());
     }
 
     /** Repeats the request, so that a restarted exporter creates the checkpoint again. */
@@ -126,6 +157,7 @@ final class CheckpointSelector {
                 step = ExportStep.SERVED;
                 lastReplyNanos = context.getNanoTime();
                 checkpoint = reply.checkpoint();
+offeredMinSequence = checkpoint.sequence() >= rounds.getMinSequence() ? rounds.getMinSequence() : 0;
             }
             case SlowSenderReport report when step == ExportStep.SERVED -> replaceSlowSender(report);
             default -> {}
@@ -167,7 +199,7 @@ final class CheckpointSelector {
             return;
         }
         requestedNanos = nowNanos;
-        context.sendToMember(member, new ExportRequest(plan.getIdentity()));
+        context.sendToMember(member, new ExportRequest(plan.getIdentity(), rounds.getMinSequence()));
     }
 
     private long getTimeoutNanos(boolean isResponsive) {

@@ -26,7 +26,8 @@ final class ConvergenceController {
     /** A throttle has no effect if writes still arrive at more than this multiple of its limit. */
     private static final double INEFFECTIVE_RATIO = 0.9 / THROTTLED_RATIO;
 
-    private static final int MAX_UNTHROTTLED_SECONDS = 60;
+    /** Below the minimum duration of {@link CatchUpDeadline}. */
+private static final int MAX_UNTHROTTLED_SECONDS = 20;
     private static final int TREND_WINDOWS = 50;
     private static final int MAX_INEFFECTIVE_WINDOWS = 30;
     /** The retried writes of a closed loop stop accumulating once all of its clients wait. */

@@ -39,6 +39,8 @@ final class GroupCopy {
     private final CopyRateController targetRate;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
+private long minSequence;
+private boolean isOfferProvisional;
 
     GroupCopy(MoveContext context, MovePlan plan, RemoteGroup source) {
         this.context = context;
@@ -50,8 +52,11 @@ final class GroupCopy {
 
     void handleOffer(MoveOffer offer) {
         sourceRate.updateRate(context.getNanoTime(), getCopiedBytes(), offer.slowIntervalCount());
+        isOfferProvisional = offer.isProvisional();
         if (offer.checkpoint() != null && !offer.checkpoint().equals(checkpoint)) {
             checkpoint = offer.checkpoint();
+            minSequence = offer.minSequence();
+            copiesByNodeId.values().forEach(copy -> copy.forgetEarlierCopy(minSequence));
             requestCopies();
         }
     }
@@ -59,9 +64,7 @@ final class GroupCopy {
     /** Returns the lowest sequence of the members' checkpoints, or -1 while a member has none. */
     long handleReply(CopyReply reply) {
         MemberCopy copy = copiesByNodeId.get(reply.nodeId());
-        if (copy == null) {
-            return -1;
-        }
+        if (copy == null || (reply.state() != CopyState.INSTALLED && reply.checkpoint().sequence() < minSequence)) { return -1; }
         boolean isStateChanged = copy.recordReply(reply, context.getNanoTime());
         if (reply.state() == CopyState.RECEIVING) {
             checkSenderSpeed(copy, reply);
@@ -89,14 +92,14 @@ final class GroupCopy {
         List<Member> chain = listChain();
         chain.forEach(member -> copiesByNodeId.computeIfAbsent(member.nodeId(), _ -> new MemberCopy(nowNanos)));
         targetRate.updateRate(nowNanos, getCopiedBytes(), context.primary().pollSlowIntervalCount());
-        boolean mayInstall = !isRelayNeeded();
+        boolean mayInstall = !isRelayNeeded() && !isProvisional();
         List<CheckpointLocation> senders = new ArrayList<>(List.of(origin));
         for (Member member : chain) {
             MemberCopy copy = requireNonNull(copiesByNodeId.get(member.nodeId()));
             context.sendToMember(
                     member,
                     new CopyRequest(
-                            plan.getIdentity(), copy.selectSender(senders, nowNanos), getRateLimit(), mayInstall));
+                            plan.getIdentity(), copy.selectSender(senders, nowNanos), getRateLimit(), mayInstall, minSequence));
             if (copy.canRelay(origin, nowNanos)) {
                 senders.addFirst(new CheckpointLocation(
                         context.node().disk().getTransferAddress(member.address()),
@@ -114,6 +117,17 @@ final class GroupCopy {
                 .mapToLong(MemberCopy::getCopiedBytes)
                 .min()
                 .orElse(0);
+    }
+
+    /** Returns the ID of the offered checkpoint if all members wait for a later one, and otherwise an empty string. */
+    String getProvisionalCheckpointId() {
+        boolean isCopied = copiesByNodeId.values().stream().allMatch(MemberCopy::isVerified);
+        return checkpoint != null && isProvisional() && isCopied ? checkpoint.checkpointId() : "";
+    }
+
+    /** The replay starts at the earliest checkpoint, so a further round is useless once a member has installed one. */
+    private boolean isProvisional() {
+        return isOfferProvisional && copiesByNodeId.values().stream().noneMatch(MemberCopy::isInstalled);
     }
 
     /** Returns why the copy cannot complete, or an empty string. */

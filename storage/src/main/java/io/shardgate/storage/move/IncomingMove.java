@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.storage.runtime.NodeContext;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;
@@ -26,6 +27,9 @@ import java.util.List;
  * to the source until the source names the outcome, and never decides one itself.
  */
 final class IncomingMove {
+    /** Both groups do the shard's work until the switch, and players who keep arriving would prolong a preload forever. */
+    private static final long MAX_WARM_UP_NANOS = 5 * NodeContext.SECOND;
+
     /** The last entry of the move in this primary's log, whether or not it has committed. */
     enum Step implements MoveSteps.Step<Step> {
         /** MoveInPrepare. */
@@ -56,6 +60,7 @@ final class IncomingMove {
     private final GroupCopy copy;
     private final ChangeImporter importer;
     private long streamId;
+private long importStartNanos;
     private boolean isHandoffKnown;
     private long reportedSequence = -1;
     private List<SequenceRange> offeredRanges = List.of();
@@ -68,7 +73,8 @@ final class IncomingMove {
         this.copy = new GroupCopy(context, plan, source);
         this.importer = new ChangeImporter(context, shard);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
-        this.streamId = context.primary().getRoute().term() << 24;
+        this.importStartNanos = context.getNanoTime();
+this.streamId = context.primary().getRoute().term() << 24;
     }
 
     boolean isNamedBy(MoveMessage message) {
@@ -123,6 +129,7 @@ final class IncomingMove {
         long sequence = steps.getStep() == Step.COPYING ? copy.handleReply(reply) : -1;
         if (sequence >= 0 && context.data().replicas().hasReplica(shard.getStoreId(), sequence)) {
             steps.transitionTo(Step.IMPORTING, "all members hold a checkpoint");
+importStartNanos = context.getNanoTime();
             List<SequenceRange> addedRanges = offeredRanges.stream()
                     .skip(shard.getLostRanges().size())
                     .filter(range -> range.last() < sequence)
@@ -208,8 +215,13 @@ final class IncomingMove {
                 blockingReason,
                 context.primary().getMedianCommitLatencyNanos(),
                 probeNanos,
-                isImporting() && context.data().replicas().isPreloading(shard.getReplica()),
-                isHandoffKnown));
+                isWarmingUp(), isHandoffKnown, copy.getProvisionalCheckpointId()));
+    }
+
+    private boolean isWarmingUp() {
+        return isImporting()
+                && context.getNanoTime() - importStartNanos < MAX_WARM_UP_NANOS
+                && context.data().replicas().isPreloading(shard.getReplica());
     }
 
     private boolean isImporting() {

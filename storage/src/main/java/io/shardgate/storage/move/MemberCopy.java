@@ -24,7 +24,8 @@ final class MemberCopy {
     record Slowness(long bytesPerSecond, long durationNanos) {}
 
     private @Nullable CopyReply reply;
-    private long lastReplyNanos;
+    private long copiedBytes;
+private long lastReplyNanos;
     private @Nullable CopyReply sampleStart;
     private long sampleStartNanos;
     private long slowNanos;
@@ -45,8 +46,24 @@ final class MemberCopy {
     boolean recordReply(CopyReply newReply, long nowNanos) {
         boolean isChanged = !hasState(newReply.state());
         reply = newReply;
+copiedBytes = newReply.copiedBytes();
         lastReplyNanos = nowNanos;
         return isChanged;
+    }
+
+    /** Makes the member count as receiving again if its uninstalled copy ends before {@code minSequence}. */
+    void forgetEarlierCopy(long minSequence) {
+        if (reply != null && !isInstalled() && reply.checkpoint().sequence() < minSequence) {
+            reply = null;
+        }
+    }
+
+    boolean isInstalled() {
+        return hasState(CopyState.INSTALLED);
+    }
+
+    boolean isVerified() {
+        return hasState(CopyState.VERIFIED);
     }
 
     long getSequence() {
@@ -54,7 +71,7 @@ final class MemberCopy {
     }
 
     long getCopiedBytes() {
-        return reply == null ? 0 : reply.copiedBytes();
+        return copiedBytes;
     }
 
     long getSilenceNanos(long nowNanos) {

@@ -75,14 +75,16 @@ final class OutgoingMove {
     private final ProgressTimer progress;
     private final HandoffAnnouncer announcer;
     private final long initialMedianCommitNanos;
+private final long initialWriteNanos;
     private final WriteGate gate;
     private final ConvergenceController convergence;
     private final BacklogEstimator backlog;
-    private final MoveLoadLimit loadLimit;
+    
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
     private @Nullable CatchUpRateController catchUpRate;
-    private @Nullable ChangeStream stream;
+    private @Nullable CatchUpDeadline deadline;
+private @Nullable ChangeStream stream;
     private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
 
@@ -100,13 +102,12 @@ final class OutgoingMove {
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
-        boolean isOptional = isOptional();
+        this.initialWriteNanos = context.requests().getWriteLatency().getUsualNanos();
+boolean isOptional = isOptional();
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional);
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
-        this.backlog = new BacklogEstimator(countCommittedWrites(), shard.getCommittedBytes());
+        this.backlog = new BacklogEstimator(createBacklogSample());
         long nowNanos = context.getNanoTime();
-        this.loadLimit = new MoveLoadLimit(
-                context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), nowNanos);
         this.progress = new ProgressTimer(nowNanos);
 
         this.targetUnblockedNanos = nowNanos;
@@ -130,18 +131,10 @@ final class OutgoingMove {
     }
 
     void handleTick() {
-        backlog.recordTotals(countCommittedWrites(), shard.getCommittedBytes());
-        if (isOptional()) {
-            updateLoadLimit();
-        }
+        backlog.recordSample(createBacklogSample());
         if (stream != null) {
             stream.sendProbe();
-            requireNonNull(catchUpRate)
-                    .updateRate(
-                            context.primary().getMedianCommitLatencyNanos(),
-                            requireNonNull(status).medianCommitLatencyNanos(),
-                            (double) convergence.getWriteBytesPerSecond(),
-                            context.data().replicas().areStoresBehind());
+            updateCatchUpRate(requireNonNull(status));
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
                     || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());
@@ -211,6 +204,9 @@ final class OutgoingMove {
         importedSequence = Math.max(importedSequence, newStatus.committedSequence());
         recordProgress(newStatus);
         if (newStatus.committedSequence() < 0) {
+            if (steps.getStep() == Step.OFFERING && !newStatus.provisionalCheckpointId().isEmpty()) {
+                checkpointSelector.handleProvisionalCopy(newStatus.provisionalCheckpointId(), estimateCheckpointBacklogBytes());
+            }
             if (isFirst && isUndecided()) {
                 sendOffer();
             }
@@ -218,17 +214,10 @@ final class OutgoingMove {
         }
         if (steps.getStep() == Step.OFFERING) {
             steps.transitionTo(Step.CATCHING_UP, "the target has copied the checkpoint");
+deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
         }
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
-            closeStream();
-            catchUpRate = new CatchUpRateController(initialMedianCommitNanos, newStatus.medianCommitLatencyNanos());
-            if (isOptional()) {
-                catchUpRate.allowPauses();
-            }
-            long fromIndex =
-                    stream == null ? shard.getPinIndex() : stream.findResumeIndex(newStatus.receivedSequence());
-            stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
-            stream.sendProbe();
+            openStream(sender, newStatus);
         }
         drainedBytes += stream.handleStatus(sender, newStatus);
         Latencies latencies = new Latencies(
@@ -307,15 +296,31 @@ final class OutgoingMove {
                 importedSequence < 0 ? MoveProgress.Phase.COPYING : MoveProgress.Phase.CATCHING_UP, describeBlocker());
     }
 
-    private void updateLoadLimit() {
+    private void updateCatchUpRate(ImportStatus lastStatus) {
+        long commitNanos = context.primary().getMedianCommitLatencyNanos();
         // The wait at the throttle is intended, and has its own limit.
         long writeNanos = convergence.getThrottleBytesPerSecond() > 0
-                ? context.primary().getMedianCommitLatencyNanos()
+                ? commitNanos
                 : context.requests().getWriteLatency().getRecentNanos();
-        loadLimit.updateLimit(context.getNanoTime(), shard.getCommittedBytes(), writeNanos, stream != null);
-        if (catchUpRate != null) {
-            catchUpRate.setLimit(loadLimit.getCatchUpBytesPerSecond());
-        }
+        requireNonNull(catchUpRate)
+                .updateRate(
+                        new CatchUpRateController.Latencies(
+                                commitNanos, lastStatus.medianCommitLatencyNanos(), writeNanos),
+                        (double) convergence.getWriteBytesPerSecond(),
+                        context.data().replicas().areStoresBehind());
+    }
+
+    private void openStream(Peer sender, ImportStatus newStatus) {
+        closeStream();
+        catchUpRate = new CatchUpRateController(
+                new CatchUpRateController.Latencies(
+                        initialMedianCommitNanos, newStatus.medianCommitLatencyNanos(), initialWriteNanos),
+                isOptional());
+        long sequence = newStatus.receivedSequence();
+        long fromIndex = Math.max(
+                backlog.findLogIndex(sequence), stream == null ? shard.getPinIndex() : stream.findResumeIndex(sequence));
+        stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
+        stream.sendProbe();
     }
 
     /** Returns whether a scrub has found different digests since the move began. */
@@ -339,12 +344,21 @@ final class OutgoingMove {
     }
 
     private boolean isSwitchOverdue() {
-        return plan.isMandatory() && progress.getIdleNanos(context.getNanoTime()) > ProgressTimer.TIMEOUT_NANOS;
+        return plan.isMandatory()
+                && (progress.getIdleNanos(context.getNanoTime()) > ProgressTimer.TIMEOUT_NANOS || hasDeadlineExpired(1));
+    }
+
+    private boolean hasDeadlineExpired(int multiple) {
+        return deadline != null && deadline.hasExpired(context.getNanoTime(), getPinnedBytes(), multiple);
+    }
+
+    private long getPinnedBytes() {
+        return context.data().log().getBytesFrom(shard.getPinIndex());
     }
 
     private void sendOffer() {
         checkpointSelector.requestCheckpoint();
-        target.sendMessage(checkpointSelector.createOffer(loadLimit.getSlowIntervalCount()));
+        target.sendMessage(checkpointSelector.createOffer(estimateCheckpointBacklogBytes()));
     }
 
     private void recordProgress(ImportStatus newStatus) {
@@ -363,7 +377,7 @@ final class OutgoingMove {
 
     private @Nullable String findAbortReason() {
         long nowNanos = context.getNanoTime();
-        long pinnedBytes = context.data().log().getBytesFrom(shard.getPinIndex());
+        
         long progressTimeoutNanos = ProgressTimer.TIMEOUT_NANOS;
         if (importedSequence < 0) {
             progressTimeoutNanos += shard.getReplica().getSizeBytes() * PROGRESS_TIMEOUT_NANOS_PER_BYTE;
@@ -372,7 +386,7 @@ final class OutgoingMove {
             progressTimeoutNanos *= 2;
         }
         LogBudget budget = context.data().log().getBudget();
-        if (pinnedBytes > budget.getMovePinBytes()) {
+        if (getPinnedBytes() > budget.getMovePinBytes()) {
             return "the pinned log exceeds its limit of " + budget.getMovePinBytes()
                     + " bytes; the volume of the source's primary has "
                     + budget.space().freeBytes() + " bytes free" + formatBlockerSuffix();
@@ -382,14 +396,12 @@ final class OutgoingMove {
             return "a scrub has outvoted a store from which the target may have copied the shard";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
-        } else if (loadLimit.shouldAbort()) {
-            return "the source cannot carry both the move and the shard's writes of "
-                    + loadLimit.getWriteBytesPerSecond()
-                    + " bytes/s: they are slow at every rate at which the move could catch up";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
             return "no progress for " + progressTimeoutNanos / SECOND + " s" + formatBlockerSuffix();
+        } else if (hasDeadlineExpired(isOptional() ? 1 : 2)) {
+            return "the catch-up has not ended within " + requireNonNull(deadline).getAgeSeconds(nowNanos) + " s" + formatBlockerSuffix();
         }
         return null;
     }
@@ -457,11 +469,22 @@ final class OutgoingMove {
         return LostRanges.countWrites(shard.getLostRanges(), sequence);
     }
 
+    private BacklogEstimator.Sample createBacklogSample() {
+        return new BacklogEstimator.Sample(
+                countCommittedWrites(), shard.getCommittedBytes(), shard.getSequence(), context.data().state().getCommitIndex());
+    }
+
+    /** Omits the writes of an earlier primary. */
+    private long estimateCheckpointBacklogBytes() {
+        CheckpointLocation checkpoint = checkpointSelector.getCheckpoint();
+        return checkpoint == null ? 0 : backlog.estimateBytes(countWrites(checkpoint.sequence()), 0);
+    }
+
     private long estimateBacklogBytes() {
         if (stream == null) {
             return 0;
         }
-        backlog.recordTotals(countCommittedWrites(), shard.getCommittedBytes());
+        backlog.recordSample(createBacklogSample());
         // The length of a restart skip is known only once it has committed.
         long uncommittedCount =
                 shard.getRestartSequence() == 0 ? countWrites(getAppendedSequence()) - countCommittedWrites() : 0;

@@ -19,7 +19,7 @@ public final class CopyRateController {
     private static final double DECREASE_FACTOR = 0.85;
 
     /** Bounds the effect of one update, because a new primary has its own count. */
-    public static final int MAX_INTERVALS_PER_UPDATE = 10;
+    private static final int MAX_INTERVALS_PER_UPDATE = 10;
 
     private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private long lastUpdateNanos;

@@ -3,65 +3,72 @@ package io.shardgate.storage.move;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.storage.move.CatchUpRateController.Latencies;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CatchUpRateControllerTest {
-    private final CatchUpRateController controller = new CatchUpRateController(MILLISECOND, 10 * MILLISECOND);
+    private static final Latencies USUAL = createLatencies(1, 10, 2);
+
+    private final CatchUpRateController controller = new CatchUpRateController(USUAL, true);
 
     @Test
     void rateRisesFromItsMinimumWhileCommitsStayNearTheirBaseline() {
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
 
-        runTicks(2, 20);
+        runTicks(createLatencies(2, 20, 4));
 
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MAX_BYTES_PER_SECOND);
     }
 
     @ParameterizedTest
     @CsvSource({"3, 10", "1, 21"})
-    void slowCommitsOfEitherGroupLowerTheRateToThreeTimesTheWriteRate(long sourceMillis, long targetMillis) {
-        runTicks(1, 10);
+    void slowCommitsOfEitherGroupLowerTheRateToTwiceTheWriteRate(long sourceMillis, long targetMillis) {
+        runTicks(USUAL);
 
-        runTicks(sourceMillis, targetMillis);
+        runTicks(createLatencies(sourceMillis, targetMillis, 4));
 
-        assertThat(controller.getBytesPerSecond()).isEqualTo(15_000_000);
+        assertThat(controller.getBytesPerSecond()).isEqualTo(10_000_000);
     }
 
     @ParameterizedTest
-    @CsvSource({"11, 10", "1, 42"})
-    void overloadOfEitherGroupLowersTheRateToItsMinimum(long sourceMillis, long targetMillis) {
-        runTicks(1, 10);
-        runTicks(sourceMillis, targetMillis);
+    @CsvSource({"10, 21", "41, 2"})
+    void overloadOfEitherGroupLowersTheRateToItsMinimum(long targetMillis, long writeMillis) {
+        runTicks(USUAL);
+        runTicks(createLatencies(1, targetMillis, writeMillis));
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
     }
 
     @ParameterizedTest
-    @CsvSource({"11, 10, false", "1, 42, false", "1, 10, true"})
-    void overloadPausesTheCatchUpOfLargeWrites(long sourceMillis, long targetMillis, boolean isStoreBehind) {
-        controller.allowPauses();
+    @CsvSource({"10, 21, false", "41, 2, false", "10, 2, true"})
+    void overloadPausesTheCatchUpOfLargeWrites(long targetMillis, long writeMillis, boolean isStoreBehind) {
         for (int tick = 0; tick < 80; tick++) {
-            controller.updateRate(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, 35_000_000, isStoreBehind);
+            controller.updateRate(createLatencies(1, targetMillis, writeMillis), 35_000_000, isStoreBehind);
             assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.PAUSED_BYTES_PER_SECOND);
         }
 
-        controller.updateRate(MILLISECOND, MILLISECOND, 35_000_000, false);
-        assertThat(controller.getBytesPerSecond()).isEqualTo(105_000_000);
+        controller.updateRate(USUAL, 35_000_000, false);
+        assertThat(controller.getBytesPerSecond()).isEqualTo(70_000_000);
     }
 
     @Test
     void mandatoryCatchUpDoesNotPause() {
+        CatchUpRateController mandatoryController = new CatchUpRateController(USUAL, false);
         for (int tick = 0; tick < 200; tick++) {
-            controller.updateRate(50 * MILLISECOND, MILLISECOND, 35_000_000, false);
+            mandatoryController.updateRate(createLatencies(50, 1, 50), 35_000_000, false);
         }
 
-        assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
+        assertThat(mandatoryController.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
     }
 
-    private void runTicks(long sourceMillis, long targetMillis) {
-        for (int i = 0; i < 12; i++) {
-            controller.updateRate(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, 5_000_000, false);
+    private void runTicks(Latencies latencies) {
+        for (int tick = 0; tick < 90; tick++) {
+            controller.updateRate(latencies, 5_000_000, false);
         }
+    }
+
+    private static Latencies createLatencies(long sourceMillis, long targetMillis, long writeMillis) {
+        return new Latencies(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, writeMillis * MILLISECOND);
     }
 }
