@@ -75,8 +75,13 @@ class MoveCopyRateTest {
         return normalRate;
     }
 
+    /** Returns the limit of the first of the three members in the chain. */
     private static long getLastRate(List<Envelope> copyRequests) {
-        return ((CopyRequest) copyRequests.getLast().message()).bytesPerSecond();
+        return copyRequests.reversed().stream()
+                .limit(3)
+                .mapToLong(envelope -> ((CopyRequest) envelope.message()).bytesPerSecond())
+                .min()
+                .orElseThrow();
     }
 
     private static void submitDeposits(Scenario scenario, int shardId, int depositCount) {

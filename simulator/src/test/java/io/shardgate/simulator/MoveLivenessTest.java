@@ -144,6 +144,20 @@ class MoveLivenessTest {
         assertThat(fetchMove().reason()).contains("exceed the target's import rate");
     }
 
+    /** The backlog shrinks in every interval of 20 s, but never to the size of a handoff. */
+    @Test
+    void moveWhoseBacklogOscillatesAborts() {
+        delayTargetSyncs(400);
+        scenario.startMove(0, 1);
+        for (int cycle = 0; cycle < 5; cycle++) {
+            sendWrites(40_000, cycle == 0 ? 4 : 5, 2_000);
+            sendWrites(40_000, 50, 6_000);
+        }
+
+        assertThat(fetchMove().phase()).isEqualTo(Phase.ABORTED);
+        assertThat(fetchMove().reason()).startsWith("the catch-up has not ended within 30 s");
+    }
+
     @Test
     void refusingThrottleSoonReleasesAnOpenLoop() {
         HotShardLoad load = new HotShardLoad(scenario, 0, 1_000);

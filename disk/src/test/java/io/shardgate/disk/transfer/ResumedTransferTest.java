@@ -1,5 +1,6 @@
 package io.shardgate.disk.transfer;
 
+import java.util.concurrent.CompletableFuture;
 import static io.shardgate.disk.DiskFixtures.VALUE_BYTES;
 import static io.shardgate.disk.DiskFixtures.createKey;
 import static io.shardgate.disk.DiskFixtures.createRandomBytes;
@@ -77,6 +78,31 @@ class ResumedTransferTest {
 
         source.messageFilter = message -> message;
         waitForState(relayCopy.resumeCopy(location, 0), State.COMPLETED);
+
+        assertInstalls(copy, ROW_COUNT);
+    }
+
+    @Test
+    void relaysChunksFromMemory() throws Exception {
+        CompletableFuture<Void> sourceRelease = new CompletableFuture<>();
+        CompletableFuture<Void> targetRelease = new CompletableFuture<>();
+        source.messageFilter = message -> {
+            if (message instanceof ChunkRequest) {
+                sourceRelease.join();
+            }
+            return message;
+        };
+        target.messageFilter = message -> {
+            sourceRelease.complete(null);
+            targetRelease.join();
+            return message;
+        };
+        CheckpointCopy relayCopy = relay.disk.startCopy(location, 0);
+        CheckpointCopy copy = target.disk.startCopy(relay.resolveLocation(location), 0);
+        waitForState(relayCopy, State.COMPLETED);
+        invertByte(findLargestTable(relay), PREFIX_BYTES);
+
+        targetRelease.complete(null);
 
         assertInstalls(copy, ROW_COUNT);
     }

@@ -32,6 +32,9 @@ final class GroupCopy {
     /** Another source member is tried only if that is expected to save this much time. */
     private static final double MIN_SAVED_SECONDS = 20;
 
+    /** Lets a member regain the time of a stall, and so return to the chunks that its relay has in memory. */
+    private static final double RELAY_RATE_FACTOR = 1.25;
+
     private final MoveContext context;
     private final MovePlan plan;
     private final RemoteGroup source;
@@ -96,10 +99,11 @@ private boolean isOfferProvisional;
         List<CheckpointLocation> senders = new ArrayList<>(List.of(origin));
         for (Member member : chain) {
             MemberCopy copy = requireNonNull(copiesByNodeId.get(member.nodeId()));
-            context.sendToMember(
-                    member,
-                    new CopyRequest(
-                            plan.getIdentity(), copy.selectSender(senders, nowNanos), getRateLimit(), mayInstall, minSequence));
+            CheckpointLocation sender = copy.selectSender(senders, nowNanos);
+            long bytesPerSecond = plan.copyBytesPerSecond() == MovePlan.ADAPTIVE_COPY_RATE && !sender.equals(origin)
+                    ? (long) (RELAY_RATE_FACTOR * getRateLimit())
+                    : getRateLimit();
+            context.sendToMember(member, new CopyRequest(plan.getIdentity(), sender, bytesPerSecond, mayInstall, minSequence));
             if (copy.canRelay(origin, nowNanos)) {
                 senders.addFirst(new CheckpointLocation(
                         context.node().disk().getTransferAddress(member.address()),
