@@ -250,7 +250,8 @@ The **copy rate** starts at 150 MB/s, and stays between 32 MB/s and 1 GB/s. `--c
 - Latency that persists at the minimum rate becomes the new baseline.
 
 The files go from a source follower to one target follower, then to the other, and then to the target's primary. Each member relays a chunk
-once it has written it, and verifies each file from its own disk. All three install the copy when none needs a relay.
+from memory once it has written it, at up to 1.25 times the rate, and verifies each table file in transit. All three install the copy when none needs a relay,
+unless a [further round](copy-rounds.md) follows.
 
 | Event | Reaction |
 |---|---|
@@ -265,11 +266,9 @@ A sender is slow if the receiver mostly waits for it during 5 s, and gets under 
 ### The catch-up
 
 The catch-up yields to the players. It slows down while either group's commits take more than about twice as long as before it, and
-nearly stops while they exceed 10 ms on the source or 20 ms on the target, or while a store's compactions are behind. `--catch-up-rate` sets
-a fixed limit instead. If the backlog does not shrink for 20 s, the move aborts and names the shard's write rate.
-
-With writes above 16 MiB/s, an ordinary move pauses under those conditions. It also pauses while the source's writes take more than 10 ms and three times
-their usual latency, and [aborts](catch-up-by-bytes.md#slow-writes-before-the-abort) if they take twice that at every rate at which it could catch up.
+never exceeds its last rate by more than 5% in 25 ms. It runs at twice the write rate or more, except in an *overload*: while the source's writes or the target's commits take over 20 ms
+and four times their usual latency, or while a store's compactions are behind. With writes above 16 MiB/s, an ordinary move then pauses. `--catch-up-rate` sets
+a fixed limit instead. If the backlog does not shrink for 20 s, or at the [deadline](copy-rounds.md#every-move-ends), the move aborts and names the shard's write rate.
 
 If the shard's writes keep arriving at more than 80% of the bytes per second that the target imports, the source **throttles** them in steps
 to 60% of that rate. `move status` shows the limit. That helps only against clients that wait for their replies, such as a batch job.
@@ -279,7 +278,7 @@ to 60% of that rate. `move status` shows the limit. That helps only against clie
 | Ordinary | Waits for at most half of the freeze budget, and is never refused | If the writes have not slowed down after 3 s |
 | With `--catch-up-rate`, or one that must switch anyway | Waits for at most 20% of the freeze budget, or is refused, for at most 3 s. A `CALL` then gets `TRYAGAIN`; for another command the router retries | Also once retried writes have accumulated for 0.6 s |
 
-An ordinary move gets no throttle if it will catch up within 60 s, or if the target imports under 40% of the write rate.
+An ordinary move gets no throttle if it will catch up within 20 s, or if the target imports under 40% of the write rate.
 
 ### When it moves a shard
 

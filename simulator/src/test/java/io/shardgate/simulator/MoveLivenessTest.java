@@ -150,8 +150,7 @@ class MoveLivenessTest {
         delayTargetSyncs(400);
         scenario.startMove(0, 1);
         for (int cycle = 0; cycle < 5; cycle++) {
-            sendWrites(40_000, cycle == 0 ? 4 : 5, 2_000);
-            sendWrites(40_000, 50, 6_000);
+            sendWrites(40_000, cycle == 0 ? 5 : 12, 1_000); sendWrites(100, 50, 7_000);
         }
 
         assertThat(fetchMove().phase()).isEqualTo(Phase.ABORTED);

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
@@ -41,7 +42,7 @@ public sealed interface MoveMessage extends Message {
      * @param minSequence the member replaces an earlier checkpoint, and serves that until then
      */
     @Tag(40)
-    record ExportRequest(@Tag(15) MoveIdentity move, @Tag(1000) long minSequence) implements MoveMessage {}
+    record ExportRequest(@Tag(15) MoveIdentity move, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) long minSequence) implements MoveMessage {}
 
     /** The member does not lag, and is creating the checkpoint. */
     @Tag(146)
@@ -80,7 +81,7 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) MovePlan plan,
             @Tag(4) List<SequenceRange> lostRanges,
             @Tag(5) @Nullable CheckpointLocation checkpoint,
-            @Tag(6) long slowIntervalCount, @Tag(1000) long minSequence, @Tag(1001) boolean isProvisional)
+            @Tag(6) long slowIntervalCount, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) long minSequence, @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP) boolean isProvisional)
             implements MoveMessage {}
 
     /**
@@ -95,7 +96,7 @@ public sealed interface MoveMessage extends Message {
             @Tag(15) MoveIdentity move,
             @Tag(3) CheckpointLocation checkpoint,
             @Tag(4) long bytesPerSecond,
-            @Tag(5) boolean mayInstall, @Tag(1000) long minSequence)
+            @Tag(5) boolean mayInstall, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) long minSequence)
             implements MoveMessage {}
 
     /** {@code VERIFIED} is complete, but not yet installed. */
@@ -152,7 +153,7 @@ public sealed interface MoveMessage extends Message {
             @Tag(10) long medianCommitLatencyNanos,
             @Tag(11) long probeNanos,
             @Tag(12) boolean isPreloading,
-            @Tag(20) boolean isHandoffKnown, @Tag(1000) String provisionalCheckpointId)
+            @Tag(20) boolean isHandoffKnown, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) String provisionalCheckpointId)
             implements MoveMessage {}
 
     /**
