@@ -149,8 +149,9 @@ class MoveLivenessTest {
     void moveWhoseBacklogOscillatesAborts() {
         delayTargetSyncs(400);
         scenario.startMove(0, 1);
-        for (int cycle = 0; cycle < 5; cycle++) {
-            sendWrites(40_000, cycle == 0 ? 5 : 12, 1_000); sendWrites(100, 50, 7_000);
+        sendWrites(40_000, 10, 3_000);
+        for (int step = 0; step < 80 && !fetchMove().hasEnded(); step++) {
+            sendWrites(fetchMove().backlogBytes() < 5_000_000 ? 160_000 : 100, 10, 500);
         }
 
         assertThat(fetchMove().phase()).isEqualTo(Phase.ABORTED);

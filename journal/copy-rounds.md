@@ -1,0 +1,46 @@
+# A faster copy, further rounds, and a deadline
+
+## Problem
+
+| Symptom in 0.4.0 | Cause |
+|---|---|
+| Copies ran at 33 to 120 MB/s, and a move read each table six times | Two relays read what they had just written, and all three members read each file back. On a busy host, the transfer threads of all processes shared an eighth of the cores |
+| A move with 2 KB writes ran for 285 s, and left 30 GB of files for a shard of 600 MB | From reading: any shrinking of the backlog, and any running preload, restarted the only timeout. A catch-up that pauses and resumes does the first forever |
+| A move with 4 KB writes aborted, which 0.1.0 completes | `MoveLoadLimit` held the copy at its minimum rate whenever writes took 10 ms, which enlarged the backlog. It aborted after two intervals of 200 ms with writes of 20 ms, even during a copy at that minimum |
+
+## The copy
+
+A relay keeps the chunks that its receiver has yet to request, and the writer computes each table's CRC32C as it writes. A device that stores other bytes than it was given
+is now found by a block's checksum or by the scrub, as for every flush and compaction, which were never read back either.
+
+A chain of four nodes in one process copied 480 MB without a limit, on 4 cores of a machine with a load average of 56:
+
+| | Bytes read for each copied byte | MB/s of the last two runs | Core-seconds for each GB |
+|---|---|---|---|
+| Before | 6.0 | 187, 168 | 9.2, 10.4 |
+| After, with a profiler | 1.5 to 1.9 | 216, 215 | 10.6, 11.0 |
+
+The CPU time did not fall. Direct reads cost little of it; the profile of the transfer loops has 32% in socket calls, 34% in three copies of each chunk between
+Netty's buffers and ours, and 9% in Netty's pool, which frees and zeroes its arenas. Passing the aligned buffers to the channel would save up to a third, and was not built.
+
+## Rounds
+
+The target's members write a replayed byte 4.6 times: zeros, log, flush and compactions. They also decode and apply it on their event loops. A file is written once, by no event loop.
+
+| Option | Verdict |
+|---|---|
+| Ingest the source's flushed files into the target's open store | Not built. The files must be pinned against compaction, their sequence numbers differ, and the caches and filters of an open replica would be stale |
+| **Copy a later checkpoint into the same directory** | Chosen. A resumed copy already keeps the tables that two checkpoints share, and members may already hold different checkpoints. So no stored state and no safety rule changes |
+
+A round also transfers the output of compactions, about two bytes for each logged one. It therefore runs only if the backlog is at most a quarter of the checkpoint, and only while each round halves
+the backlog. The change stream now starts at a sampled log index. Before, it read the pinned log from its beginning.
+
+## Every move ends
+
+| Option | Verdict |
+|---|---|
+| A fixed limit on the duration | Wrong for either a small or a large shard |
+| A deadline from the measured rates | They are noisy, and a new primary has none |
+| **30 s, and a pinned log of four times its size at the end of the copy** | Chosen. It bounds the disk space directly, and the time under any steady load. Without writes, the backlog can only shrink |
+
+The wait for the target's preload ends after 5 s.
