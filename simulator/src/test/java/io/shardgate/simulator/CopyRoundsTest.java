@@ -105,7 +105,8 @@ class CopyRoundsTest {
 
     private int countReplayedWrites() {
         return batches.stream()
-                .mapToInt(envelope -> ((ChangeBatch) envelope.message()).writes().size())
+                .mapToInt(
+                        envelope -> ((ChangeBatch) envelope.message()).writes().size())
                 .sum();
     }
 }

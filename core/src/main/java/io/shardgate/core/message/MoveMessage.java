@@ -42,7 +42,11 @@ public sealed interface MoveMessage extends Message {
      * @param minSequence the member replaces an earlier checkpoint, and serves that until then
      */
     @Tag(40)
-    record ExportRequest(@Tag(15) MoveIdentity move, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) long minSequence) implements MoveMessage {}
+    record ExportRequest(
+            @Tag(15) MoveIdentity move,
+
+            @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
+            long minSequence) implements MoveMessage {}
 
     /** The member does not lag, and is creating the checkpoint. */
     @Tag(146)
@@ -81,7 +85,13 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) MovePlan plan,
             @Tag(4) List<SequenceRange> lostRanges,
             @Tag(5) @Nullable CheckpointLocation checkpoint,
-            @Tag(6) long slowIntervalCount, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) long minSequence, @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP) boolean isProvisional)
+            @Tag(6) long slowIntervalCount,
+
+            @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
+            long minSequence,
+
+            @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP)
+            boolean isProvisional)
             implements MoveMessage {}
 
     /**
@@ -96,7 +106,10 @@ public sealed interface MoveMessage extends Message {
             @Tag(15) MoveIdentity move,
             @Tag(3) CheckpointLocation checkpoint,
             @Tag(4) long bytesPerSecond,
-            @Tag(5) boolean mayInstall, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) long minSequence)
+            @Tag(5) boolean mayInstall,
+
+            @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
+            long minSequence)
             implements MoveMessage {}
 
     /** {@code VERIFIED} is complete, but not yet installed. */
@@ -153,7 +166,10 @@ public sealed interface MoveMessage extends Message {
             @Tag(10) long medianCommitLatencyNanos,
             @Tag(11) long probeNanos,
             @Tag(12) boolean isPreloading,
-            @Tag(20) boolean isHandoffKnown, @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP) String provisionalCheckpointId)
+            @Tag(20) boolean isHandoffKnown,
+
+            @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
+            String provisionalCheckpointId)
             implements MoveMessage {}
 
     /**

@@ -18,9 +18,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDB;
@@ -29,7 +27,6 @@ import org.rocksdb.SstFileReader;
 
 /** The checkpoints that a node serves, and the verification of checkpoint files. Thread-safe. */
 public final class Checkpoints {
-    
 
     /** {@code damageListener} passes the description of a damaged file to the store of the checkpoint. */
     public record ServedCheckpoint(Path directory, List<CheckpointFile> files, Consumer<String> damageListener) {}

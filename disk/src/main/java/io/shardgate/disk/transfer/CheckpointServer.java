@@ -111,7 +111,7 @@ final class CheckpointServer {
             receiver.sendMessage(new TransferRefusal(request.copyId(), "the checkpoint does not exist"));
         } else if (chunk == null) {
             files.cache().enableCache();
-receiver.sendMessage(new FileListReply(request.copyId(), files.files()));
+            receiver.sendMessage(new FileListReply(request.copyId(), files.files()));
         } else if (!files.isValidRange(chunk)) {
             receiver.sendMessage(new TransferRefusal(request.copyId(), "invalid range in " + chunk));
         } else {

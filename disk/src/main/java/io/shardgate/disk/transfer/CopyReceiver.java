@@ -22,8 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +41,7 @@ final class CopyReceiver {
     private final CopyWriter writer;
     private final ChunkFetcher fetcher;
     private final Runnable progressListener;
-private final RelayCache relayCache = new RelayCache();
+    private final RelayCache relayCache = new RelayCache();
 
     /** The indexes of the written files that await verification. The first one is being verified. */
     private final ArrayDeque<Integer> unverifiedIndexes = new ArrayDeque<>();
@@ -153,7 +151,8 @@ private final RelayCache relayCache = new RelayCache();
         servedFiles = new ServedFiles(
                 writer.getDirectory(),
                 files.stream().map(file -> file.description).toList(),
-                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes, relayCache);
+                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes,
+                relayCache);
         fetcher.startFetching(files);
         progressListener.run();
     }

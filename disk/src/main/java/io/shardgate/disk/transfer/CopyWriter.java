@@ -1,12 +1,12 @@
 package io.shardgate.disk.transfer;
 
-import io.shardgate.disk.store.DamagedFileException;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileAllocator;
+import io.shardgate.disk.store.DamagedFileException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -111,7 +111,7 @@ final class CopyWriter {
         Path path = directory.resolve(file.description.name());
         if (file.writtenBytes == 0) {
             file.checksum.reset();
-Files.deleteIfExists(path);
+            Files.deleteIfExists(path);
             try (RandomAccessFile newFile = new RandomAccessFile(path.toFile(), "rw")) {
                 // The further byte marks the file as incomplete for a restart.
                 newFile.setLength(file.description.byteCount() + 1);

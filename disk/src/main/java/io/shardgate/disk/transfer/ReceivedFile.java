@@ -1,7 +1,7 @@
 package io.shardgate.disk.transfer;
 
-import java.util.zip.CRC32C;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
+import java.util.zip.CRC32C;
 
 /** The progress of one file of a copy. It outlives a change of the sender. */
 final class ReceivedFile {

@@ -1,6 +1,5 @@
 package io.shardgate.disk.transfer;
 
-import java.util.concurrent.CompletableFuture;
 import static io.shardgate.disk.DiskFixtures.VALUE_BYTES;
 import static io.shardgate.disk.DiskFixtures.createKey;
 import static io.shardgate.disk.DiskFixtures.createRandomBytes;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,7 +1,7 @@
 package io.shardgate.storage.move;
 
-import java.util.stream.Stream;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 
 /** Converts the writes that a target lacks to bytes, from samples of the shard's running totals. Writes may have any mix of sizes. */
 final class BacklogEstimator {
@@ -15,14 +15,18 @@ final class BacklogEstimator {
     private Sample oldest;
     private Sample newest;
 
-    BacklogEstimator(Sample first) { oldest = first; newest = first; }
+    BacklogEstimator(Sample first) {
+        oldest = first;
+        newest = first;
+    }
 
     void recordSample(Sample sample) {
         Sample last = laterSamples.isEmpty() ? oldest : laterSamples.getLast();
         if (sample.writtenBytes - last.writtenBytes >= SAMPLE_INTERVAL_BYTES) {
             laterSamples.add(newest);
         }
-        newest = sample; }
+        newest = sample;
+    }
 
     /** Returns a log index that no write after {@code sequence} precedes, or 0 if no sample is that early. */
     long findLogIndex(long sequence) {

@@ -1,8 +1,7 @@
 package io.shardgate.storage.move;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Objects;
-import java.util.stream.Stream;
+
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
@@ -15,7 +14,9 @@ import io.shardgate.storage.shard.CheckpointExport;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The checkpoints that this member serves for moves out of its group, on its primary's request. */
@@ -55,7 +56,7 @@ public final class CheckpointExports {
         }
         Export export = exportsByMove.computeIfAbsent(move, _ -> new Export(request.move(), sender));
         export.requester = sender;
-export.minSequence = request.minSequence();
+        export.minSequence = request.minSequence();
         sendReply(export);
         updateExports();
     }

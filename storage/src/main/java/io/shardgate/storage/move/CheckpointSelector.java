@@ -1,9 +1,9 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.codec.FormatLevels;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
@@ -47,9 +47,9 @@ final class CheckpointSelector {
     private static final double SIMILAR_RATE_FACTOR = 1.5;
 
     /** Only a small node or a simulation has a log cache that lowers it. */
-private static final long MIN_ROUND_BACKLOG_BYTES = 16 << 20;
+    private static final long MIN_ROUND_BACKLOG_BYTES = 16 << 20;
 
-private enum ExportStep {
+    private enum ExportStep {
         REQUESTED,
         STARTED,
         SERVED
@@ -59,7 +59,7 @@ private enum ExportStep {
     private final ShardState shard;
     private final MovePlan plan;
     private final CopyRounds rounds;
-private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
+    private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
     private final TreeMap<String, Long> slowRatesByNodeId = new TreeMap<>();
     private final Set<String> timedOutNodeIds = new HashSet<>();
     private @Nullable Member exporter;
@@ -67,14 +67,15 @@ private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
     private long requestedNanos;
     private long lastReplyNanos;
-/** The minimum sequence of the round to which {@link #checkpoint} belongs. */
-private long offeredMinSequence;
+    /** The minimum sequence of the round to which {@link #checkpoint} belongs. */
+    private long offeredMinSequence;
 
     CheckpointSelector(MoveContext context, ShardState shard, MovePlan plan) {
         this.context = context;
         this.shard = shard;
         this.plan = plan;
-this.rounds = new CopyRounds(Math.min(MIN_ROUND_BACKLOG_BYTES, context.node().settings().logCacheBytes() / 4));
+        this.rounds = new CopyRounds(
+                Math.min(MIN_ROUND_BACKLOG_BYTES, context.node().settings().logCacheBytes() / 4));
     }
 
     @Nullable
@@ -157,7 +158,7 @@ this.rounds = new CopyRounds(Math.min(MIN_ROUND_BACKLOG_BYTES, context.node().se
                 step = ExportStep.SERVED;
                 lastReplyNanos = context.getNanoTime();
                 checkpoint = reply.checkpoint();
-offeredMinSequence = checkpoint.sequence() >= rounds.getMinSequence() ? rounds.getMinSequence() : 0;
+                offeredMinSequence = checkpoint.sequence() >= rounds.getMinSequence() ? rounds.getMinSequence() : 0;
             }
             case SlowSenderReport report when step == ExportStep.SERVED -> replaceSlowSender(report);
             default -> {}

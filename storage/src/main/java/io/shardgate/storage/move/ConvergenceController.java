@@ -27,7 +27,8 @@ final class ConvergenceController {
     private static final double INEFFECTIVE_RATIO = 0.9 / THROTTLED_RATIO;
 
     /** Below the minimum duration of {@link CatchUpDeadline}. */
-private static final int MAX_UNTHROTTLED_SECONDS = 20;
+    private static final int MAX_UNTHROTTLED_SECONDS = 20;
+
     private static final int TREND_WINDOWS = 50;
     private static final int MAX_INEFFECTIVE_WINDOWS = 30;
     /** The retried writes of a closed loop stop accumulating once all of its clients wait. */

@@ -42,8 +42,8 @@ final class GroupCopy {
     private final CopyRateController targetRate;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
-private long minSequence;
-private boolean isOfferProvisional;
+    private long minSequence;
+    private boolean isOfferProvisional;
 
     GroupCopy(MoveContext context, MovePlan plan, RemoteGroup source) {
         this.context = context;
@@ -67,7 +67,10 @@ private boolean isOfferProvisional;
     /** Returns the lowest sequence of the members' checkpoints, or -1 while a member has none. */
     long handleReply(CopyReply reply) {
         MemberCopy copy = copiesByNodeId.get(reply.nodeId());
-        if (copy == null || (reply.state() != CopyState.INSTALLED && reply.checkpoint().sequence() < minSequence)) { return -1; }
+        if (copy == null
+                || (reply.state() != CopyState.INSTALLED && reply.checkpoint().sequence() < minSequence)) {
+            return -1;
+        }
         boolean isStateChanged = copy.recordReply(reply, context.getNanoTime());
         if (reply.state() == CopyState.RECEIVING) {
             checkSenderSpeed(copy, reply);
@@ -103,7 +106,8 @@ private boolean isOfferProvisional;
             long bytesPerSecond = plan.copyBytesPerSecond() == MovePlan.ADAPTIVE_COPY_RATE && !sender.equals(origin)
                     ? (long) (RELAY_RATE_FACTOR * getRateLimit())
                     : getRateLimit();
-            context.sendToMember(member, new CopyRequest(plan.getIdentity(), sender, bytesPerSecond, mayInstall, minSequence));
+            context.sendToMember(
+                    member, new CopyRequest(plan.getIdentity(), sender, bytesPerSecond, mayInstall, minSequence));
             if (copy.canRelay(origin, nowNanos)) {
                 senders.addFirst(new CheckpointLocation(
                         context.node().disk().getTransferAddress(member.address()),

@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.storage.runtime.NodeContext;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;
@@ -18,6 +17,7 @@ import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.MoveInAbort;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.replication.RestartSkips;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
@@ -60,7 +60,7 @@ final class IncomingMove {
     private final GroupCopy copy;
     private final ChangeImporter importer;
     private long streamId;
-private long importStartNanos;
+    private long importStartNanos;
     private boolean isHandoffKnown;
     private long reportedSequence = -1;
     private List<SequenceRange> offeredRanges = List.of();
@@ -74,7 +74,7 @@ private long importStartNanos;
         this.importer = new ChangeImporter(context, shard);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.importStartNanos = context.getNanoTime();
-this.streamId = context.primary().getRoute().term() << 24;
+        this.streamId = context.primary().getRoute().term() << 24;
     }
 
     boolean isNamedBy(MoveMessage message) {
@@ -129,7 +129,7 @@ this.streamId = context.primary().getRoute().term() << 24;
         long sequence = steps.getStep() == Step.COPYING ? copy.handleReply(reply) : -1;
         if (sequence >= 0 && context.data().replicas().hasReplica(shard.getStoreId(), sequence)) {
             steps.transitionTo(Step.IMPORTING, "all members hold a checkpoint");
-importStartNanos = context.getNanoTime();
+            importStartNanos = context.getNanoTime();
             List<SequenceRange> addedRanges = offeredRanges.stream()
                     .skip(shard.getLostRanges().size())
                     .filter(range -> range.last() < sequence)
@@ -215,7 +215,9 @@ importStartNanos = context.getNanoTime();
                 blockingReason,
                 context.primary().getMedianCommitLatencyNanos(),
                 probeNanos,
-                isWarmingUp(), isHandoffKnown, copy.getProvisionalCheckpointId()));
+                isWarmingUp(),
+                isHandoffKnown,
+                copy.getProvisionalCheckpointId()));
     }
 
     private boolean isWarmingUp() {

@@ -25,7 +25,7 @@ final class MemberCopy {
 
     private @Nullable CopyReply reply;
     private long copiedBytes;
-private long lastReplyNanos;
+    private long lastReplyNanos;
     private @Nullable CopyReply sampleStart;
     private long sampleStartNanos;
     private long slowNanos;
@@ -46,7 +46,7 @@ private long lastReplyNanos;
     boolean recordReply(CopyReply newReply, long nowNanos) {
         boolean isChanged = !hasState(newReply.state());
         reply = newReply;
-copiedBytes = newReply.copiedBytes();
+        copiedBytes = newReply.copiedBytes();
         lastReplyNanos = nowNanos;
         return isChanged;
     }

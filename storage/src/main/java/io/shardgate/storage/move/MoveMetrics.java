@@ -8,7 +8,8 @@ public record MoveMetrics(
         LongConsumer freezeTimer,
         LongConsumer completionCounter,
         LongConsumer abortCounter,
-        LongConsumer budgetMissCounter, LongConsumer copyRoundCounter) {
+        LongConsumer budgetMissCounter,
+        LongConsumer copyRoundCounter) {
 
     public MoveMetrics(Metrics metrics) {
         this(
@@ -16,6 +17,6 @@ public record MoveMetrics(
                 metrics.createCounter("shardgate_moves_out_completed_total", "Moves out of this group that completed"),
                 metrics.createCounter("shardgate_moves_out_aborted_total", "Moves out of this group that aborted"),
                 metrics.createCounter("shardgate_freeze_budget_misses_total", "Freezes that exceeded their budget"),
-metrics.createCounter("shardgate_move_copy_rounds_total", "Further checkpoints that moves requested"));
+                metrics.createCounter("shardgate_move_copy_rounds_total", "Further checkpoints that moves requested"));
     }
 }

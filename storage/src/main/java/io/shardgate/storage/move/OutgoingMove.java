@@ -75,16 +75,16 @@ final class OutgoingMove {
     private final ProgressTimer progress;
     private final HandoffAnnouncer announcer;
     private final long initialMedianCommitNanos;
-private final long initialWriteNanos;
+    private final long initialWriteNanos;
     private final WriteGate gate;
     private final ConvergenceController convergence;
     private final BacklogEstimator backlog;
-    
+
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
     private @Nullable CatchUpRateController catchUpRate;
     private @Nullable CatchUpDeadline deadline;
-private @Nullable ChangeStream stream;
+    private @Nullable ChangeStream stream;
     private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
 
@@ -103,7 +103,7 @@ private @Nullable ChangeStream stream;
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
         this.initialWriteNanos = context.requests().getWriteLatency().getUsualNanos();
-boolean isOptional = isOptional();
+        boolean isOptional = isOptional();
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional);
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
         this.backlog = new BacklogEstimator(createBacklogSample());
@@ -204,8 +204,10 @@ boolean isOptional = isOptional();
         importedSequence = Math.max(importedSequence, newStatus.committedSequence());
         recordProgress(newStatus);
         if (newStatus.committedSequence() < 0) {
-            if (steps.getStep() == Step.OFFERING && !newStatus.provisionalCheckpointId().isEmpty()) {
-                checkpointSelector.handleProvisionalCopy(newStatus.provisionalCheckpointId(), estimateCheckpointBacklogBytes());
+            if (steps.getStep() == Step.OFFERING
+                    && !newStatus.provisionalCheckpointId().isEmpty()) {
+                checkpointSelector.handleProvisionalCopy(
+                        newStatus.provisionalCheckpointId(), estimateCheckpointBacklogBytes());
             }
             if (isFirst && isUndecided()) {
                 sendOffer();
@@ -214,7 +216,7 @@ boolean isOptional = isOptional();
         }
         if (steps.getStep() == Step.OFFERING) {
             steps.transitionTo(Step.CATCHING_UP, "the target has copied the checkpoint");
-deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
+            deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
         }
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             openStream(sender, newStatus);
@@ -318,7 +320,8 @@ deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
                 isOptional());
         long sequence = newStatus.receivedSequence();
         long fromIndex = Math.max(
-                backlog.findLogIndex(sequence), stream == null ? shard.getPinIndex() : stream.findResumeIndex(sequence));
+                backlog.findLogIndex(sequence),
+                stream == null ? shard.getPinIndex() : stream.findResumeIndex(sequence));
         stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
         stream.sendProbe();
     }
@@ -345,7 +348,8 @@ deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
 
     private boolean isSwitchOverdue() {
         return plan.isMandatory()
-                && (progress.getIdleNanos(context.getNanoTime()) > ProgressTimer.TIMEOUT_NANOS || hasDeadlineExpired(1));
+                && (progress.getIdleNanos(context.getNanoTime()) > ProgressTimer.TIMEOUT_NANOS
+                        || hasDeadlineExpired(1));
     }
 
     private boolean hasDeadlineExpired(int multiple) {
@@ -377,7 +381,7 @@ deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
 
     private @Nullable String findAbortReason() {
         long nowNanos = context.getNanoTime();
-        
+
         long progressTimeoutNanos = ProgressTimer.TIMEOUT_NANOS;
         if (importedSequence < 0) {
             progressTimeoutNanos += shard.getReplica().getSizeBytes() * PROGRESS_TIMEOUT_NANOS_PER_BYTE;
@@ -401,7 +405,8 @@ deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
             return "no progress for " + progressTimeoutNanos / SECOND + " s" + formatBlockerSuffix();
         } else if (hasDeadlineExpired(isOptional() ? 1 : 2)) {
-            return "the catch-up has not ended within " + requireNonNull(deadline).getAgeSeconds(nowNanos) + " s" + formatBlockerSuffix();
+            return "the catch-up has not ended within "
+                    + requireNonNull(deadline).getAgeSeconds(nowNanos) + " s" + formatBlockerSuffix();
         }
         return null;
     }
@@ -471,7 +476,10 @@ deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
 
     private BacklogEstimator.Sample createBacklogSample() {
         return new BacklogEstimator.Sample(
-                countCommittedWrites(), shard.getCommittedBytes(), shard.getSequence(), context.data().state().getCommitIndex());
+                countCommittedWrites(),
+                shard.getCommittedBytes(),
+                shard.getSequence(),
+                context.data().state().getCommitIndex());
     }
 
     /** Omits the writes of an earlier primary. */

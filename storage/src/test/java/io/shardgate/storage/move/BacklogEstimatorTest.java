@@ -1,8 +1,8 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.storage.move.BacklogEstimator.Sample;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.storage.move.BacklogEstimator.Sample;
 import org.junit.jupiter.api.Test;
 
 class BacklogEstimatorTest {
