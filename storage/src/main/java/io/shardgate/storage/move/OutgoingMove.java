@@ -219,8 +219,10 @@ final class OutgoingMove {
             deadline = new CatchUpDeadline(context.getNanoTime(), getPinnedBytes());
         }
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
-            openStream(sender, newStatus);
-        }
+            closeStream();
+stream = createStream(sender, newStatus);
+stream.sendProbe();
+}
         drainedBytes += stream.handleStatus(sender, newStatus);
         Latencies latencies = new Latencies(
                 stream.getRoundTripNanos(),
@@ -312,8 +314,7 @@ final class OutgoingMove {
                         context.data().replicas().areStoresBehind());
     }
 
-    private void openStream(Peer sender, ImportStatus newStatus) {
-        closeStream();
+    private ChangeStream createStream(Peer sender, ImportStatus newStatus) {
         catchUpRate = new CatchUpRateController(
                 new CatchUpRateController.Latencies(
                         initialMedianCommitNanos, newStatus.medianCommitLatencyNanos(), initialWriteNanos),
@@ -322,8 +323,7 @@ final class OutgoingMove {
         long fromIndex = Math.max(
                 backlog.findLogIndex(sequence),
                 stream == null ? shard.getPinIndex() : stream.findResumeIndex(sequence));
-        stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
-        stream.sendProbe();
+        return new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
     }
 
     /** Returns whether a scrub has found different digests since the move began. */
