@@ -220,9 +220,9 @@ final class OutgoingMove {
         }
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             closeStream();
-stream = createStream(sender, newStatus);
-stream.sendProbe();
-}
+            stream = createStream(sender, newStatus);
+            stream.sendProbe();
+        }
         drainedBytes += stream.handleStatus(sender, newStatus);
         Latencies latencies = new Latencies(
                 stream.getRoundTripNanos(),
