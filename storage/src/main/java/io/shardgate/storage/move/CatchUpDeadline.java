@@ -11,7 +11,7 @@ final class CatchUpDeadline {
     /** Covers the target's warm-up, and the wait for a freeze that fits its budget. */
     private static final long MIN_DURATION_NANOS = 30 * SECOND;
 
-    private static final int PINNED_LOG_GROWTH_FACTOR = 4;
+    private static final long PINNED_LOG_GROWTH_FACTOR = 4;
 
     private final long startNanos;
     private final long initialPinnedBytes;
