@@ -1,4 +1,8 @@
 package io.shardgate.simulator;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
+import io.shardgate.core.message.ReplicationMessage.Append;
 
 import static io.shardgate.simulator.Scenario.hasType;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -181,6 +185,76 @@ class SplitRecoveryTest extends SplitFixture {
         assertThat(readKey(token, UPPER_KEY).toString()).endsWith(", 2]");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cloneTakesTheWritesOfALogThatHasTheSplit(boolean isBehindSavedState) {
+        incrementKey("NEW", UPPER_KEY);
+        Fault switchDelay = prepareSplit(0);
+        DiskImage oldImage = createImageWithLaggingClone(isBehindSavedState);
+        String token = incrementKey("NEW", UPPER_KEY);
+        switchDelay.endFault();
+        scenario.runUntil(() -> fetchShardIds().contains(UPPER_ID));
+        copyLogTo(oldImage);
+        survivor.replaceImage(oldImage);
+
+        recoverFrom(survivor, () -> {});
+
+        assertThat(readKey(token, UPPER_KEY).toString()).endsWith(", 3]");
+    }
+
+    @Test
+    void childThatIsAheadOfTheSavedSplitIsReportedWithItsLoggedWrites() {
+        Fault switchDelay = prepareSplit(0);
+        DiskImage oldImage = createImageWithLaggingClone(false);
+        switchDelay.endFault();
+        scenario.runUntil(() -> fetchShardIds().contains(UPPER_ID));
+        incrementKey("NEW", UPPER_KEY);
+        while (survivor.getImage().getStoreSequence(new StoreId(UPPER_ID, 0)) == 0) {
+            scenario.runCommand("SET", "{" + UPPER_KEY + "}padding", "x".repeat(4_000));
+            survivor.requestFlush();
+            scenario.runForMillis(1_000);
+        }
+        List.of(LOWER_ID, UPPER_ID)
+                .forEach(shardId -> oldImage.restoreStore(survivor.getImage(), new StoreId(shardId, 0)));
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.runForMillis(100);
+        copyLogTo(oldImage);
+        survivor.replaceImage(oldImage);
+        loseOtherDisks(survivor, () -> {});
+
+        assertThat(fetchPreview(0).shards())
+                .filteredOn(shard -> shard.shardId() == UPPER_ID)
+                .map(shard -> shard.sequence())
+                .containsExactly(parseToken(token).getSequence(UPPER_ID));
+        runRecovery(new AdminCommand.RecoverGroup(0));
+        assertThat(readKey(token, UPPER_KEY).toString()).endsWith(", 3]");
+    }
+
+    @Test
+    void cloneOfAFollowerInAnotherGroupTakesItsLoggedWrites() {
+        incrementKey("NEW", UPPER_KEY);
+        Fault switchDelay = prepareSplit(0);
+        DiskImage oldImage = createImageWithLaggingClone(true);
+        switchDelay.endFault();
+        scenario.runUntil(() -> fetchShardIds().contains(UPPER_ID));
+        scenario.completeMove(LOWER_ID, 1);
+        scenario.completeMove(UPPER_ID, 1);
+        waitUntilStoresAreDeleted(0);
+        scenario.cluster.getGroupHosts(1).forEach(host -> host.replaceImage(new DiskImage()));
+        Fault lag = stopReplicationTo(survivor);
+        survivor.replaceImage(oldImage);
+        survivor.startProcess();
+        scenario.cluster.getGroupHosts(1).forEach(StorageHost::startProcess);
+        scenario.runForMillis(10_000);
+        scenario.network.dropMessages(Scenario.hasReceiver(survivor)
+                .and(hasType(Append.class).or(hasType(FollowReply.class))));
+        lag.endFault();
+
+        runRecovery(new AdminCommand.RecoverGroup(1));
+
+        assertThat(scenario.runCommand("GET", UPPER_KEY)).hasToString("2");
+    }
+
     @Test
     void cloneReplacesALostParentThatTheSavedStateLacks() {
         incrementKey("NEW", UPPER_KEY);
@@ -225,13 +299,30 @@ class SplitRecoveryTest extends SplitFixture {
         assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("2");
     }
 
-    /** Every member clones the store, and the primary never logs the split. */
-    private void prepareSplit(int shardId) {
+    /** Increments the key. The image has that write in its log, but only a clone without it. */
+    private DiskImage createImageWithLaggingClone(boolean savesState) {
+        DiskImage preparedImage = survivor.getImage().createCopy();
+        incrementKey("NEW", UPPER_KEY);
+        scenario.runForMillis(100);
+        if (savesState) {
+            survivor.damageStore(new StoreId(0, 0));
+            survivor.revealDamage(new StoreId(0, 0));
+        }
+        scenario.runForMillis(1_500);
+        DiskImage image = survivor.getImage().createCopy();
+        List.of(0, LOWER_ID).forEach(shardId -> image.deleteStore(new StoreId(shardId, 0)));
+        image.restoreStore(preparedImage, new StoreId(UPPER_ID, 0));
+        return image;
+    }
+
+    /** Every member clones the store, and the primary logs the split only after the returned fault. */
+    private Fault prepareSplit(int shardId) {
         Predicate<Envelope> isSwitchRequest =
                 envelope -> envelope.message() instanceof ControlMessage.SplitRequest request && request.isSwitchDue();
-        scenario.network.dropMessages(isSwitchRequest);
+        Fault switchDelay = scenario.network.dropMessages(isSwitchRequest);
         scenario.cluster.getAdmin().sendCommand(new AdminCommand.SplitShard(shardId), 0, _ -> {});
         scenario.runUntilSent(isSwitchRequest);
+        return switchDelay;
     }
 
     private void copyLogTo(DiskImage oldImage) {

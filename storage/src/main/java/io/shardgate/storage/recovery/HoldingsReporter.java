@@ -87,10 +87,8 @@ final class HoldingsReporter {
                 report.isKeptLogCertain() ? projection.getIndex() : data.state().getCommitIndex();
         advanceReplays();
         for (ShardReplica replica : data.replicas().listReplicas()) {
+            continueCloneOfLostParent(replica);
             ShardState shard = projection.findShard(replica.getStoreId().shardId());
-            if (shard == null && roles.getRole() == null) {
-                continueCloneOfLostParent(replica);
-            }
             if (shard == null || shard.getSequence() <= replica.getCommittedSequence()) {
                 continue;
             }
@@ -126,7 +124,6 @@ final class HoldingsReporter {
         ShardState parent = findLostParent(replica);
         if (parent != null
                 && report.isKeptLogCertain()
-                && roles.getRole() == null
                 && parent.getSequence() <= replica.getCommittedSequence()) {
             LogProjection.MovedStore end = Objects.requireNonNullElse(
                     projection.findMovedStore(parent.getStoreId()),
@@ -243,11 +240,10 @@ final class HoldingsReporter {
                 && data.state().findShardOf(storeId) == null
                 && data.state().getCommitIndex() > 0;
         ShardState parent = isClone ? projection.findShard(ShardIds.getParentId(storeId.shardId())) : null;
-        long parentSequence = parent != null
-                        && parent.getPhase().hasStore()
-                        && !parent.isSequenceSkipped(replica.getCommittedSequence())
-                ? parent.getSequence()
-                : 0;
+        boolean isParentLogged = parent != null
+                && (parent.getPhase().hasStore() || projection.findMovedStore(parent.getStoreId()) != null)
+                && !parent.isSequenceSkipped(replica.getCommittedSequence());
+        long parentSequence = parent != null && isParentLogged ? parent.getSequence() : 0;
         if (data.state().getChildStores().isCopyOfParent(replica, parentSequence)) {
             LogProjection.MovedStore end = findEndOfClone(report, replica);
             return new StoreView(
@@ -258,8 +254,10 @@ final class HoldingsReporter {
                     false,
                     end.lastUseIndex());
         }
-        long loggedSequence = isClone ? -1 : projection.getLoggedSequence(storeId);
-        LogProjection.MovedStore moved = isClone ? null : projection.findMovedStore(storeId);
+        // Any other clone with a logged parent has passed its split, so the log continues it.
+        boolean isDetached = isClone && !isParentLogged;
+        long loggedSequence = isDetached ? -1 : projection.getLoggedSequence(storeId);
+        LogProjection.MovedStore moved = isDetached ? null : projection.findMovedStore(storeId);
         return new StoreView(
                 storeId.shardId(),
                 storeId.moveId(),
