@@ -92,7 +92,8 @@ class PlayerHistoryTest {
                     "--follow",
                     "--after",
                     lines.getLast().get("position").asString())) {
-                cluster.runCommand("backup", "restore", "--from", url, "--time", time, "--tag", TAG)
+                String trades = preview.get("laterTradeRange").asString();
+                cluster.runCommand("backup", "restore", "--from", url, "--time", time, "--tag", TAG, "--accept-trades", trades)
                         .assertSuccess();
                 await().atMost(WAIT_TIMEOUT).until(feed::readOutput, output -> output.contains("[[\"sword\",\"1\"]]"));
             }

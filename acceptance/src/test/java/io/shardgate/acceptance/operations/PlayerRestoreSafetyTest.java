@@ -65,6 +65,27 @@ class PlayerRestoreSafetyTest {
     }
 
     @Test
+    void restoreUndoesOneSideOfOnlyTheAcceptedTrades() {
+        Instant time = saveGold("ivy");
+        runWrite("TXN 3 SET {ivy}:gold 60 3 SET {jon}:gold 40");
+
+        CommandResult refusal = restoreTag("ivy", time, getRouterAddress());
+        refusal.assertFailure("nothing was restored", "--accept-trades");
+        assertThat(refusal.parseJson().get("laterTrades")).singleElement().asString().contains("{jon}:gold");
+        String firstRange = refusal.parseJson().get("laterTradeRange").asString();
+        runWrite("TXN 3 SET {ivy}:gold 0 3 SET {kim}:gold 60");
+        CommandResult laterRefusal = restoreTag("ivy", time, getRouterAddress(), "--accept-trades", firstRange);
+        laterRefusal.assertFailure("nothing was restored");
+
+        try (Jedis jedis = cluster.connectJedis(0)) {
+            assertThat(jedis.get("{ivy}:gold")).isEqualTo("0");
+            String range = laterRefusal.parseJson().get("laterTradeRange").asString();
+            restoreTag("ivy", time, getRouterAddress(), "--accept-trades", range).assertSuccess();
+            assertThat(jedis.get("{ivy}:gold")).isEqualTo("100");
+        }
+    }
+
+    @Test
     void previewNamesBothOtherPlayersOfATradeWhoShareASlot() {
         String sharingTag = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> "p" + index)

@@ -1,4 +1,5 @@
 package io.shardgate.cli.admin;
+import org.jspecify.annotations.Nullable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -48,6 +49,13 @@ final class TagRestore extends RouterSelection {
                     "With --tag: continue although the archive lacks later writes. Trades among them are not listed.")
     private boolean allowsIncompleteHistory;
 
+    @Option(
+            names = "--accept-trades",
+            paramLabel = "FIRST-LAST",
+            converter = TradeRange.Converter.class,
+            description = "With --tag: undo this side of the later trades with these sequences, as --dry-run prints them.")
+    private @Nullable TradeRange acceptedTrades;
+
     /** The guards of the write refer to the live keys that were read, so the history must reach that read to name each trade that it undoes. */
     void restoreTag(ClusterArchive archive, Instant time, SuspectPointOption suspectOption, AdminOptions admin)
             throws IOException, InterruptedException {
@@ -85,23 +93,34 @@ final class TagRestore extends RouterSelection {
             checkHistory(causes, report);
             report.setLossFilter(history::isLost);
             report.flushLists();
-            if (!isDryRun && !live.applyChanges(changes)) {
+            TradeRange unacceptedTrades = changes.isEmpty() ? null : findUnacceptedTrades(report);
+            boolean isApplied = !isDryRun && unacceptedTrades == null;
+            if (isApplied && !live.applyChanges(changes)) {
                 throw new CliException(
                         "nothing was restored, because a client has changed the tag's keys meanwhile; log the player out, and try again");
             }
             Writer output = new BufferedWriter(new OutputStreamWriter(System.out, UTF_8));
             if (admin.isJson()) {
-                report.printJson(output, time, changes, !isDryRun);
+                report.printJson(output, time, changes, isApplied);
             } else {
-                report.printText(output, changes, !isDryRun);
+                report.printText(output, changes, isApplied);
             }
             output.flush();
             if (isDryRun) {
                 live.checkRequestLimits(changes);
+            } else if (unacceptedTrades != null) {
+                throw new CliException("nothing was restored, because undoing one side of the listed trades duplicates"
+                        + " or destroys their items. If you correct the other players yourself, add --accept-trades "
+                        + unacceptedTrades.formatText());
             }
         } catch (ShardgateException e) {
             throw new CliException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    private @Nullable TradeRange findUnacceptedTrades(TagRestoreReport report) {
+        TradeRange trades = report.findTradeRange();
+        return trades != null && acceptedTrades != null && acceptedTrades.containsRange(trades) ? null : trades;
     }
 
     /** Each cause needs another action of the operator, so none may hide the others. */

@@ -1,4 +1,5 @@
 package io.shardgate.cli.admin;
+import org.jspecify.annotations.Nullable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -137,6 +138,7 @@ final class TagRestoreReport implements AutoCloseable {
     private final LineFile laterWrites = new LineFile();
     private final LineFile laterTrades = new LineFile();
     private long laterWriteCount;
+    private @Nullable TradeRange tradeRange;
     private LongPredicate lossFilter = _ -> false;
 
     /** Why later writes may be missing from the lists. */
@@ -153,8 +155,17 @@ final class TagRestoreReport implements AutoCloseable {
             }
             if (write.isTrade()) {
                 laterTrades.addWrite(write.sequence(), json);
+                tradeRange = tradeRange == null
+                        ? new TradeRange(write.sequence(), write.sequence())
+                        : tradeRange.addSequence(write.sequence());
             }
         }
+    }
+
+    /** Returns null if the tag has had no later trade. */
+    @Nullable
+    TradeRange findTradeRange() {
+        return tradeRange;
     }
 
     void addMissingHistory(String cause) {
@@ -177,6 +188,9 @@ final class TagRestoreReport implements AutoCloseable {
                 .put("restoreTime", time.toString())
                 .put("applied", isApplied)
                 .put("laterWriteCount", laterWriteCount);
+        if (tradeRange != null) {
+            scalars.put("laterTradeRange", tradeRange.formatText());
+        }
         if (!missingHistory.isEmpty()) {
             scalars.put("missingHistory", String.join(". Also, ", missingHistory));
         }
@@ -205,6 +219,9 @@ final class TagRestoreReport implements AutoCloseable {
                         + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item.",
                 laterTrades.streamLines(lossFilter),
                 CHANGES_FIELD);
+        if (tradeRange != null && !isApplied) {
+            output.write("To undo this side of those trades, add --accept-trades " + tradeRange.formatText() + "\n");
+        }
         for (String cause : missingHistory) {
             output.write("These lists are incomplete: " + cause + "\n");
         }
