@@ -1,4 +1,5 @@
 package io.shardgate.backup;
+import java.util.SplittableRandom;
 
 import static java.util.Objects.requireNonNull;
 
@@ -41,6 +42,8 @@ public final class WriteFeed {
 
     private final Set<Loss> announcedLosses = new HashSet<>();
     private final Map<Integer, List<SegmentName>> listedSegments = new HashMap<>();
+
+    private long progressDigest;
 
     private record Loss(int shardId, SequenceRange range) {}
 
@@ -144,16 +147,16 @@ public final class WriteFeed {
         }
     }
 
-    /** Skips what a feed that reads shard by shard had delivered when it was at {@code sequence} of {@code shardId} in {@code point}. */
-    public void skipWrites(RestorePoint point, int shardId, long sequence) {
-        point.shards().stream()
-                .filter(chain -> chain.shardId() < shardId)
-                .forEach(chain -> setDeliveredSequence(chain.shardId(), chain.sequence()));
-        skipShardWrites(shardId, sequence);
+    /** Makes the progress digest cover {@code chains}, which are those of one point. Only these may be read until the next call. */
+    public void resetProgressDigest(List<ShardChain> chains) {
+        progressDigest = chains.stream()
+                .mapToLong(chain -> hashProgress(chain.shardId(), getDeliveredSequence(chain.shardId())))
+                .sum();
     }
 
-    public void skipShardWrites(int shardId, long sequence) {
-        setDeliveredSequence(shardId, sequence);
+    /** Returns a hash of the delivered sequences. Two feeds with equal digests in one point have passed the same writes. */
+    public long getProgressDigest() {
+        return progressDigest;
     }
 
     /** Forgets every position, so that the next chain of {@code shardId} is read from {@code sequence}, even an earlier one. */
@@ -224,10 +227,15 @@ public final class WriteFeed {
     }
 
     private void setDeliveredSequence(int shardId, long sequence) {
+        progressDigest += hashProgress(shardId, sequence) - hashProgress(shardId, getDeliveredSequence(shardId));
         deliveredSequences.put(shardId, sequence);
         for (int id = ShardIds.getParentId(shardId); id != ShardIds.NO_SHARD; id = ShardIds.getParentId(id)) {
             descendantSequences.merge(id, sequence, Math::max);
         }
+    }
+
+    private static long hashProgress(int shardId, long sequence) {
+        return new SplittableRandom(new SplittableRandom(shardId).nextLong() + sequence).nextLong();
     }
 
     private static long findLowestSequence(RestorePoint point, int shardId) {
@@ -277,52 +285,37 @@ public final class WriteFeed {
         announcedLosses.add(loss);
     }
 
-    /** Only a segment that the chain itself needs is missing by damage. */
+    /** One listing decides the cursor, because segments may arrive meanwhile. Only one that the chain itself needs is missing by damage. */
     private ChainCursor createCursor(PointName point, ChainReader reader, long previousSequence) throws IOException {
         ShardChain chain = reader.chain();
-        try {
-            return new ChainCursor(point, reader, selectSlices(reader, previousSequence));
-        } catch (DamagedArchiveException e) {
-            if (previousSequence >= chain.firstSequence()) {
-                throw e;
-            }
+        List<SegmentName> segments = listSegments(reader, previousSequence);
+        List<SegmentName> gaps = new ArrayList<>();
+        List<ChainReader.SegmentSlice> existing = reader.selectExistingSlices(segments, previousSequence, gaps::add);
+        if (gaps.isEmpty()) {
+            return new ChainCursor(point, reader, existing);
         }
-        // An unmounted directory lists nothing. A gap needs a second listing, between two reads that succeed.
-        RestorePoint _ = archive.readPoint(point);
-        try {
-            return new ChainCursor(point, reader, reader.listSlices(previousSequence));
-        } catch (DamagedArchiveException e) {
-            List<ChainReader.SegmentSlice> slices = listWaitingSlices(reader, previousSequence);
-            RestorePoint _ = archive.readPoint(point);
-            int gapIndex = slices.size();
-            if (gapIndex == 0) {
-                announceGap(point, chain, previousSequence);
-            }
-            slices.addAll(selectSlices(reader, chain.firstSequence()));
-            ChainCursor cursor = new ChainCursor(point, reader, slices);
-            cursor.gapIndex = gapIndex;
-            return cursor;
+        List<ChainReader.SegmentSlice> chainSlices =
+                reader.selectSlices(segments, Math.max(previousSequence, chain.firstSequence()));
+        List<ChainReader.SegmentSlice> waitingSlices = existing.stream()
+                .filter(slice -> slice.lastSequence() <= gaps.getFirst().previousSequence()
+                        && slice.lastSequence() < chain.firstSequence()
+                        && hasWaitingWrites(chain.shardId()))
+                .toList();
+        if (waitingSlices.isEmpty()) {
+            announceGap(point, chain, previousSequence);
         }
+        ChainCursor cursor = new ChainCursor(
+                point,
+                reader,
+                Stream.concat(waitingSlices.stream(), chainSlices.stream()).toList());
+        cursor.gapIndex = waitingSlices.size();
+        return cursor;
     }
 
-    /**
-     * Returns the slices from {@code previousSequence} to a gap, if an earlier point had undelivered writes. Delivered ones that are lost
-     * do not count, because a feed that has begun after that point must return the same.
-     */
-    private List<ChainReader.SegmentSlice> listWaitingSlices(ChainReader reader, long previousSequence)
-            throws IOException {
-        List<ChainReader.SegmentSlice> slices = new ArrayList<>();
-        int shardId = reader.chain().shardId();
-        if (ShardIds.streamPath(shardId)
-                .anyMatch(id -> openedSequences.getOrDefault(id, 0L) > getDeliveredSequence(shardId))) {
-            List<SegmentName> gaps = new ArrayList<>();
-            reader.selectExistingSlices(reader.listSegments(previousSequence), previousSequence, gaps::add).stream()
-                    .filter(slice -> !gaps.isEmpty()
-                            && slice.lastSequence() <= gaps.getFirst().previousSequence()
-                            && slice.lastSequence() < reader.chain().firstSequence())
-                    .forEach(slices::add);
-        }
-        return slices;
+    /** Returns whether an earlier point had undelivered writes. Delivered ones that are lost do not count. */
+    private boolean hasWaitingWrites(int shardId) {
+        return ShardIds.streamPath(shardId)
+                .anyMatch(id -> openedSequences.getOrDefault(id, 0L) > getDeliveredSequence(shardId));
     }
 
     private void announceGap(PointName point, ShardChain chain, long previousSequence) throws IOException {
@@ -330,15 +323,17 @@ public final class WriteFeed {
         setDeliveredSequence(chain.shardId(), chain.firstSequence());
     }
 
-    private List<ChainReader.SegmentSlice> selectSlices(ChainReader reader, long previousSequence) throws IOException {
+    /** Returns the cached listing if it reaches the chain's end without a gap. */
+    private List<SegmentName> listSegments(ChainReader reader, long previousSequence) throws IOException {
         int shardId = reader.chain().shardId();
-        try {
-            return reader.selectSlices(listedSegments.getOrDefault(shardId, List.of()), previousSequence);
-        } catch (DamagedArchiveException outdatedListing) {
-            List<SegmentName> segments = reader.listSegments(previousSequence);
+        List<SegmentName> segments = listedSegments.getOrDefault(shardId, List.of());
+        List<SegmentName> gaps = new ArrayList<>();
+        List<ChainReader.SegmentSlice> _ = reader.selectExistingSlices(segments, previousSequence, gaps::add);
+        if (!gaps.isEmpty()) {
+            segments = reader.listSegments(previousSequence);
             listedSegments.put(
                     shardId, segments.stream().limit(MAX_LISTED_SEGMENT_COUNT).toList());
-            return reader.selectSlices(segments, previousSequence);
         }
+        return segments;
     }
 }

@@ -1,4 +1,6 @@
 package io.shardgate.backup;
+import org.jspecify.annotations.Nullable;
+import io.shardgate.backup.store.ObjectStore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +39,36 @@ class WriteFeedTest implements WriteFeed.Listener {
 
     private ClusterArchive archive;
     private long failingSequence;
+
+    /** Looks empty during the read that follows {@code remainingCallCount} others. */
+    private static final class BrieflyUnmountedStore implements ObjectStore {
+        private final ObjectStore store;
+        private int remainingCallCount = -1;
+
+        BrieflyUnmountedStore(ObjectStore store) {
+            this.store = store;
+        }
+
+        @Override
+        public byte @Nullable [] findObject(String name) throws IOException {
+            return remainingCallCount-- == 0 ? null : store.findObject(name);
+        }
+
+        @Override
+        public List<String> listObjects(String directory, String afterName, String beforeName) throws IOException {
+            return remainingCallCount-- == 0 ? List.of() : store.listObjects(directory, afterName, beforeName);
+        }
+
+        @Override
+        public void putObject(String name, byte[] content) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void deleteObject(String name) {
+            throw new UnsupportedOperationException();
+        }
+    }
 
     @BeforeEach
     void createArchive() throws IOException {
@@ -139,6 +171,28 @@ class WriteFeedTest implements WriteFeed.Listener {
         feed.readChain(NAME, chain);
 
         assertThat(events).containsExactly("0:1", "0:2", "0:3");
+    }
+
+    @Test
+    void unmountDuringAnySingleCallSkipsNoWaitingWrite() throws IOException {
+        writeSegment(0, 5, 6);
+        for (int callIndex = 0; callIndex < 8; callIndex++) {
+            events.clear();
+            BrieflyUnmountedStore store = new BrieflyUnmountedStore(archive.store());
+            ClusterArchive flakyArchive = new ClusterArchive(store, archive.clusterId());
+            WriteFeed feed = new WriteFeed(flakyArchive, createPoint(createChain(0, 0, 0)), this);
+            feed.openChain(NAME, createChain(0, 0, 3)).deliverWrite();
+            RestorePoint point = createPoint(createChain(0, 5, 6));
+
+            store.remainingCallCount = callIndex;
+            try {
+                readPoint(feed, point);
+            } catch (IOException _) {
+                readPoint(feed, point);
+            }
+
+            assertThat(events).as("callIndex=" + callIndex).containsExactly("0:1", "0:2", "0:3", "gap 0:4..5", "0:6");
+        }
     }
 
     @Test

@@ -1,4 +1,6 @@
 package io.shardgate.backup.format;
+import java.util.function.Predicate;
+import java.util.Objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,6 +38,10 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final String LAST_POINT_PATH = "last-point";
     private static final String PART_PREFIX = "part-";
     private static final String ABOVE_ALL_NAMES = "~";
+
+    private interface StoreRead<T extends @Nullable Object> {
+        T readValue() throws IOException;
+    }
 
     /** Writes the cluster's marker, after which other processes can open the archive. An existing archive needs no space for it. */
     public static ClusterArchive createArchive(ObjectStore.Factory stores, String url, long clusterId)
@@ -257,11 +263,19 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     }
 
     private List<String> listNames(String directory, long firstNumber) throws IOException {
-        List<String> names = store.listObjects(formatName(directory), formatNumber(firstNumber), ABOVE_ALL_NAMES);
-        if (names.isEmpty()) {
-            requireMarker("the archive");
+        return readWithMarker(
+                () -> store.listObjects(formatName(directory), formatNumber(firstNumber), ABOVE_ALL_NAMES),
+                List::isEmpty);
+    }
+
+    /** An unmounted directory looks empty, and may be mounted again before the marker is read. So only a read after the marker shows an absence. */
+    private <T extends @Nullable Object> T readWithMarker(StoreRead<T> read, Predicate<T> isAbsent) throws IOException {
+        T result = read.readValue();
+        if (!isAbsent.test(result)) {
+            return result;
         }
-        return names;
+        requireMarker("the archive");
+        return read.readValue();
     }
 
     private void deleteObjectsBefore(String directory, long number) throws IOException {
@@ -280,11 +294,7 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     }
 
     private byte @Nullable [] findObject(String path) throws IOException {
-        byte[] object = store.findObject(formatName(path));
-        if (object == null) {
-            requireMarker("the archive");
-        }
-        return object;
+        return this.<byte @Nullable []>readWithMarker(() -> store.findObject(formatName(path)), Objects::isNull);
     }
 
     private byte[] readObject(String path) throws IOException {

@@ -1,6 +1,8 @@
 package io.shardgate.server.history;
 
+import io.shardgate.backup.WriteFeed;
 import io.shardgate.backup.format.PointName;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -8,10 +10,11 @@ import java.util.regex.Pattern;
 /**
  * Names a write as a reader has delivered it.
  *
- * @param isMerged the point was read in the order of {@link PointMerger}, and not shard by shard, as release 0.3.0 did
+ * @param progressDigest {@link WriteFeed#getProgressDigest} before the write; 0 in a position of release 0.4.0 or 0.3.0
  */
-public record FeedPosition(long pointNumber, long pointMillis, int shardId, long sequence, boolean isMerged) {
-    private static final Pattern PATTERN = Pattern.compile("(\\d{1,18})-(\\d{1,18}):(\\d{1,9}):(\\d{1,18})(:m)?");
+public record FeedPosition(long pointNumber, long pointMillis, int shardId, long sequence, long progressDigest) {
+    private static final Pattern PATTERN =
+            Pattern.compile("(\\d{1,18})-(\\d{1,18}):(\\d{1,9}):(\\d{1,18})(?::m|:([0-9a-f]{16}))?");
 
     public static Optional<FeedPosition> parsePosition(String text) {
         return Optional.of(PATTERN.matcher(text))
@@ -21,11 +24,12 @@ public record FeedPosition(long pointNumber, long pointMillis, int shardId, long
                         Long.parseLong(match.group(2)),
                         Integer.parseInt(match.group(3)),
                         Long.parseLong(match.group(4)),
-                        match.group(5) != null));
+                        match.group(5) == null ? 0 : HexFormat.fromHexDigitsToLong(match.group(5))));
     }
 
     public String formatText() {
-        return pointNumber + "-" + pointMillis + ":" + shardId + ":" + sequence + (isMerged ? ":m" : "");
+        return pointNumber + "-" + pointMillis + ":" + shardId + ":" + sequence + ":"
+                + HexFormat.of().toHexDigits(progressDigest);
     }
 
     boolean isInPoint(PointName name) {

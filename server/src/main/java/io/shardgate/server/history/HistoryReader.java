@@ -36,28 +36,60 @@ public final class HistoryReader {
                 throws IOException;
     }
 
+    private final class FeedListener implements WriteFeed.Listener {
+        private final WriteDecoders decoders = new WriteDecoders(archive, HistoryReader.this::isSelected);
+
+        @Override
+        public void handleWrite(PointName point, ShardChain chain, ArchivedWrite entry) throws IOException {
+            WriteTime time = WriteTime.readTime(
+                    entry.payload(), new WriteTime(Math.min(consistentMillis, point.timeMillis()), latestMillis));
+            DecodedWrite write;
+            try {
+                write = decoders.decodeWrite(point, chain, entry, time);
+            } catch (UnarchivedChunkException _) {
+                handleGap(point, chain.shardId(), entry.sequence() - 1, entry.sequence(), false);
+                return;
+            }
+            FeedPosition position = new FeedPosition(
+                    point.number(), point.timeMillis(), chain.shardId(), entry.sequence(), feed.getProgressDigest());
+            if (resumption == null || resumption.admitWrite(position)) {
+                listener.handleEntry(position, entry, time, write);
+            }
+        }
+
+        @Override
+        public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
+                throws IOException {
+            if (isReplaying()) {
+                return;
+            }
+            if (isLost) {
+                new SplitLosses(archive, point, requireNonNull(currentPoint), shardId, listener)
+                        .announceLoss(previousSequence, lastSequence);
+            } else {
+                listener.handleGap(point, shardId, previousSequence, lastSequence, false);
+            }
+        }
+    }
+
     private final ClusterArchive archive;
     private final @Nullable HashTag tag;
-    private final WriteFeed feed;
     private final Listener listener;
+    private final List<PointName> baseNames;
+
+    /** The value of {@link #consistentMillis} at the base points. */
+    private final long baseConsistentMillis;
+
+    /** Absent unless this reader continues an earlier one. */
+    private final @Nullable Resumption resumption;
+
+    private WriteFeed feed;
     private PointName lastName;
 
     /** The point whose history the feed has delivered. */
     private RestorePoint historyPoint;
 
-    /** The position of release 0.3.0 from which this reader has resumed. Its point is read in the order of that release. */
-    private @Nullable FeedPosition unmergedPosition;
-
-    /** While it is present, this reader repeats an earlier one, and its listener gets nothing. */
-    private @Nullable FeedPosition replayedPosition;
-
-    /** The points before that of {@link #replayedPosition} that the earlier reader has read. One that arrives late would change the order. */
-    private Set<PointName> replayedNames = Set.of();
-
-    /** The listener does not get this shard's writes up to here. They are still read, because the order of the others depends on them. */
-    private @Nullable FeedPosition skippedPosition;
-
-    private DeliveredHomes deliveredHomes = new DeliveredHomes();
+    private DeliveredHomes deliveredHomes;
 
     /** For a point whose read has failed, the shards that have had their turn. */
     private final Map<PointName, Set<Integer>> finishedShardIds = new HashMap<>();
@@ -87,75 +119,30 @@ public final class HistoryReader {
             List<PointName> names,
             List<PointName> baseNames,
             @Nullable HashTag tag,
+            @Nullable Resumption resumption,
             Listener listener)
             throws IOException {
         this.archive = archive;
         this.tag = tag;
-        int baseIndex = names.indexOf(baseNames.getFirst());
-        lastName = names.get(baseIndex);
-        names.subList(0, baseIndex + 1).stream()
-                .filter(PointName::isConsistent)
-                .forEach(name -> consistentMillis = name.timeMillis());
-        List<RestorePoint> basePoints = new ArrayList<>();
-        for (PointName name : baseNames) {
-            basePoints.add(archive.readPoint(name));
-        }
+        this.baseNames = baseNames;
+        this.resumption = resumption;
         this.listener = listener;
-        historyPoint = basePoints.getFirst();
-        WriteDecoders decoders = new WriteDecoders(archive, this::isSelected);
-        feed = new WriteFeed(archive, basePoints, new WriteFeed.Listener() {
-            @Override
-            public void handleWrite(PointName point, ShardChain chain, ArchivedWrite entry) throws IOException {
-                WriteTime time = WriteTime.readTime(
-                        entry.payload(), new WriteTime(Math.min(consistentMillis, point.timeMillis()), latestMillis));
-                DecodedWrite write;
-                try {
-                    write = decoders.decodeWrite(point, chain, entry, time);
-                } catch (UnarchivedChunkException _) {
-                    handleGap(point, chain.shardId(), entry.sequence() - 1, entry.sequence(), false);
-                    return;
-                }
-                FeedPosition position = new FeedPosition(
-                        point.number(), point.timeMillis(), chain.shardId(), entry.sequence(), isMerged(point));
-                if (replayedPosition == null && !isSkipped(position)) {
-                    listener.handleEntry(position, entry, time, write);
-                } else if (position.equals(replayedPosition)) {
-                    replayedPosition = null;
-                }
-            }
-
-            @Override
-            public void handleGap(
-                    PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost)
-                    throws IOException {
-                if (replayedPosition == null && isLost) {
-                    new SplitLosses(archive, point, requireNonNull(currentPoint), shardId, listener)
-                            .announceLoss(previousSequence, lastSequence);
-                } else if (replayedPosition == null) {
-                    listener.handleGap(point, shardId, previousSequence, lastSequence, false);
-                } else if (baseNames.getFirst().number() < archive.readFirstKeptNumber()) {
-                    // The earlier reader may have had these writes, and may not have delivered them before its
-                    // position.
-                    throw createExpiredException(replayedPosition);
-                }
-            }
-        });
+        baseConsistentMillis = names.subList(0, names.indexOf(baseNames.getFirst()) + 1).reversed().stream()
+                .filter(PointName::isConsistent)
+                .mapToLong(PointName::timeMillis)
+                .findFirst()
+                .orElse(0);
+        returnToBase(readBasePoints());
     }
 
-    /**
-     * Begins after the writes of {@code baseName}, which is one of the archive's {@code names}. Without a {@code tag}, the positions
-     * can be resumed only if that point is consistent or the first.
-     */
+    /** Begins after the writes of {@code baseName}, which is one of the archive's {@code names}. */
     public static HistoryReader startAfterPoint(
             ClusterArchive archive, List<PointName> names, PointName baseName, @Nullable HashTag tag, Listener listener)
             throws IOException {
-        return new HistoryReader(archive, names, List.of(baseName), tag, listener);
+        return new HistoryReader(archive, names, List.of(baseName), tag, null, listener);
     }
 
-    /**
-     * Continues the reader that has delivered {@code position}. That one has read some point with the preceding number, but not
-     * necessarily each. Returns null if those points have expired, or are not in this archive.
-     */
+    /** Continues the reader that has delivered {@code position}. Returns null if that is too old, or of another archive. */
     public static @Nullable HistoryReader resumeAfterWrite(
             ClusterArchive archive,
             List<PointName> names,
@@ -163,49 +150,10 @@ public final class HistoryReader {
             @Nullable HashTag tag,
             Listener listener)
             throws IOException {
-        List<PointName> earlierNames =
-                names.stream().takeWhile(name -> !position.isInPoint(name)).toList();
-        if (earlierNames.size() == names.size()) {
-            return null;
-        }
-        PointName positionName = names.get(earlierNames.size());
-        // Which shards wait depends on every point since the last consistent one.
-        boolean mayWait = tag == null && (position.isMerged() || !positionName.isConsistent());
-        long baseNumber = findBaseNumber(earlierNames, position.pointNumber(), mayWait);
-        List<PointName> baseNames = earlierNames.stream()
-                .filter(name -> name.number() == baseNumber)
-                .toList();
-        if (baseNames.isEmpty()) {
-            return null;
-        }
-        HistoryReader reader = new HistoryReader(archive, names, baseNames, tag, listener);
-        if (position.isMerged()) {
-            // Only with the same points is the order the same.
-            int pointCount = earlierNames.size() - earlierNames.indexOf(baseNames.getFirst());
-            if (tag == null && pointCount == Math.max(1, position.pointNumber() - baseNumber)) {
-                reader.replayedPosition = position;
-                reader.replayedNames = Set.copyOf(earlierNames);
-            } else if (tag == null) {
-                reader.skippedPosition = position;
-            } else {
-                reader.feed.skipShardWrites(position.shardId(), position.sequence());
-            }
-        } else if (!mayWait) {
-            reader.unmergedPosition = position;
-            reader.feed.skipWrites(archive.readPoint(positionName), position.shardId(), position.sequence());
-        }
-        return reader;
-    }
-
-    /** If the first number was used twice, the reader has begun at the earlier of those points. */
-    private static long findBaseNumber(List<PointName> earlierNames, long positionNumber, boolean needsConsistency) {
-        long baseNumber = positionNumber - 1;
-        for (PointName name : earlierNames.reversed()) {
-            if (needsConsistency && name.number() == baseNumber && !name.isConsistent()) {
-                baseNumber--;
-            }
-        }
-        return Math.max(1, baseNumber);
+        Resumption resumption = Resumption.createResumption(archive, names, position);
+        return resumption == null
+                ? null
+                : new HistoryReader(archive, names, resumption.getBaseNames(), tag, resumption, listener);
     }
 
     /** Reads the points that follow those read so far. After an exception, another call continues with the first unread write. */
@@ -218,13 +166,18 @@ public final class HistoryReader {
             return;
         }
         for (int index = lastIndex + 1; index < names.size(); index++) {
-            if (replayedPosition != null && names.get(index).number() > lastName.number() + 1) {
-                throw createExpiredException(replayedPosition);
-            }
+            PointName name = names.get(index);
             latestMillis = Math.max(latestMillis, PointName.computeCutEndMillis(names, index));
-            if (!isLateForReplay(names.get(index))) {
-                readPoint(names.get(index), !names.get(index).isConsistent());
+            readPoint(name, !name.isConsistent());
+            if (resumption != null && resumption.hasMissedPosition(name)) {
+                resumption.checkRepetition(name, historyPoint);
+                List<RestorePoint> basePoints = readBasePoints();
+                resumption.beginRepetition(basePoints.getFirst());
+                returnToBase(basePoints);
+                readNewPoints();
+                return;
             }
+            finishPoint(name);
         }
     }
 
@@ -270,23 +223,27 @@ public final class HistoryReader {
         return feed.getDeliveredSequence(shardId);
     }
 
-    private static DamagedArchiveException createExpiredException(FeedPosition position) {
-        return new DamagedArchiveException(
-                "the points before position=" + position.formatText() + " have expired or are missing");
+    private List<RestorePoint> readBasePoints() throws IOException {
+        List<RestorePoint> basePoints = new ArrayList<>();
+        for (PointName name : baseNames) {
+            basePoints.add(archive.readPoint(name));
+        }
+        return basePoints;
     }
 
-    private boolean isSkipped(FeedPosition position) {
-        return skippedPosition != null
-                && position.pointNumber() <= skippedPosition.pointNumber()
-                && position.sequence() <= skippedPosition.sequence()
-                && ShardIds.haveCommonSlots(position.shardId(), skippedPosition.shardId());
+    private void returnToBase(List<RestorePoint> basePoints) {
+        feed = new WriteFeed(archive, basePoints, new FeedListener());
+        lastName = baseNames.getFirst();
+        historyPoint = basePoints.getFirst();
+        consistentMillis = baseConsistentMillis;
+        consistentName = null;
+        latestMillis = 0;
+        deliveredHomes = new DeliveredHomes();
+        finishedShardIds.clear();
     }
 
-    private boolean isLateForReplay(PointName name) {
-        return replayedPosition != null
-                && name.number() <= replayedPosition.pointNumber()
-                && !replayedPosition.isInPoint(name)
-                && !replayedNames.contains(name);
+    private boolean isReplaying() {
+        return resumption != null && resumption.isReplaying();
     }
 
     private void readPoint(PointName name, boolean mayWait) throws IOException {
@@ -302,8 +259,9 @@ public final class HistoryReader {
             rewindForeignChains(name, chains);
         }
         historyPoint = point;
+        feed.resetProgressDigest(chains);
         for (ShardChain chain : chains) {
-            if (tag == null && isMerged(name)) {
+            if (tag == null) {
                 cursors.put(chain.shardId(), feed.openChain(name, chain));
             } else {
                 feed.readChain(name, chain);
@@ -311,10 +269,10 @@ public final class HistoryReader {
         }
         new PointMerger(cursors, this::findShardOfKey, mayWait ? deliveredHomes : null)
                 .deliverWrites(finishedShardIds.computeIfAbsent(name, _ -> new HashSet<>()));
+    }
+
+    private void finishPoint(PointName name) {
         finishedShardIds.clear();
-        if (replayedPosition != null && replayedPosition.isInPoint(name)) {
-            throw new DamagedArchiveException("the archive has no write at position=" + replayedPosition.formatText());
-        }
         lastName = name;
         if (name.isConsistent()) {
             consistentMillis = name.timeMillis();
@@ -333,22 +291,16 @@ public final class HistoryReader {
                         && (former.sequence() > chain.sequence()
                                 || (hasConflict && !chain.lostRanges().containsAll(former.lostRanges())))) {
                     feed.rewindChain(former, chain, (shardId, previousSequence, lastSequence) -> {
-                        // The consumer discards its lines of this range, and the cluster's writes may have those
-                        // sequences.
-                        if (skippedPosition != null && ShardIds.haveCommonSlots(shardId, skippedPosition.shardId())) {
-                            skippedPosition = null;
+                        if (resumption != null) {
+                            resumption.handleRewind(shardId);
                         }
-                        if (replayedPosition == null) {
+                        if (!isReplaying()) {
                             listener.handleGap(name, shardId, previousSequence, lastSequence, true);
                         }
                     });
                 }
             }
         }
-    }
-
-    private boolean isMerged(PointName name) {
-        return unmergedPosition == null || name.number() > unmergedPosition.pointNumber();
     }
 
     private int findShardOfKey(byte[] key) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Delivers one point's writes shard by shard, except that a participant's part of a transaction first advances the home's shard to
  * the home's part. If that may not be archived yet, the participant's shard waits for a later point.
- * Consumers store {@linkplain FeedPosition positions} in this order, so it must depend on the archive alone.
+ * A {@linkplain Resumption resumed reader} repeats writes unless it has the same order, so that must depend on the archive alone.
  */
 final class PointMerger {
     /** The cursor of {@code shardId} must deliver its writes up to {@code lastSequence}. */

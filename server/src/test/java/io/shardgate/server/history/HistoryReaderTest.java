@@ -95,21 +95,21 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void resumedReaderContinuesInAPointWhoseNumberWasUsedTwice(boolean isMerged) throws IOException {
+    @ValueSource(strings = {"2-30000:0:1", "2-30000:0:1:m"})
+    void resumedReaderContinuesInAPointWhoseNumberWasUsedTwice(String position) throws IOException {
         shard.runWrite(11_000, "SET {ann} 1");
         shard.runWrite(12_000, "SET {ann} 2");
         shard.writePoint(2, 20_000);
         shard.runWrite(21_000, "SET {ann} 3");
         shard.writePoint(2, 30_000);
 
-        resumeReader(new FeedPosition(2, 30_000, 0, 1, isMerged)).readNewPoints();
+        resumeReader(FeedPosition.parsePosition(position).orElseThrow()).readNewPoints();
 
         assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L, 3L);
     }
 
     @Test
-    @ExpectedFailure("the resumed reader")
+    
     void resumedReaderContinuesInTheFirstPointAfterMissingPoints() throws IOException {
         shard.runWrite(11_000, "SET {ann} 1");
         shard.writePoint(2, 20_000);
@@ -120,7 +120,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
         shard.writePoint(8, 80_000);
 
         HistoryReader resumed = HistoryReader.resumeAfterWrite(
-                shard.archive, shard.archive.listPoints(), new FeedPosition(7, 70_000, 0, 2, true), null, this);
+                shard.archive, shard.archive.listPoints(), new FeedPosition(7, 70_000, 0, 2, 0), null, this);
         assertThat(resumed).as("the resumed reader").isNotNull();
         requireNonNull(resumed).readNewPoints();
 
@@ -134,7 +134,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
         shard.archive.recordExpiration(7);
 
         assertThat(HistoryReader.resumeAfterWrite(
-                        shard.archive, shard.archive.listPoints(), new FeedPosition(7, 70_000, 0, 1, true), null, this))
+                        shard.archive, shard.archive.listPoints(), new FeedPosition(7, 70_000, 0, 1, 0), null, this))
                 .isNull();
     }
 
@@ -189,7 +189,8 @@ class HistoryReaderTest implements HistoryReader.Listener {
         writes.clear();
         gaps.clear();
 
-        resumeReader(position).readNewPoints();
+        // Without its digest, the position makes the reader repeat the point.
+        resumeReader(new FeedPosition(4, position.pointMillis(), 0, position.sequence(), 0)).readNewPoints();
 
         assertThat(gaps).endsWith("lost 0:2..100");
         assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L);
@@ -243,7 +244,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
                 "archive/" + Long.toHexString(shard.archive.clusterId()) + "/points/" + lateName.formatName()));
         shard.runWrite(22_000, "SET {ann} 3");
         shard.writePoint(2, 30_000);
-        HistoryReader resumed = resumeReader(new FeedPosition(2, 30_000, 0, 2, true));
+        HistoryReader resumed = resumeReader(new FeedPosition(2, 30_000, 0, 2, 0));
 
         shard.archive.writePoint(lateName, latePoint);
         resumed.readNewPoints();
@@ -259,7 +260,7 @@ class HistoryReaderTest implements HistoryReader.Listener {
         shard.runWrite(13_000, "SET {ann} 3");
         shard.writePoint(20_000);
         HistoryReader resumed = requireNonNull(HistoryReader.resumeAfterWrite(
-                shard.archive, shard.archive.listPoints(), new FeedPosition(2, 20_000, 0, 3, true), null, this));
+                shard.archive, shard.archive.listPoints(), new FeedPosition(2, 20_000, 0, 3, 0), null, this));
 
         shard.archive.recordExpiration(2);
         shard.archive.deletePointsBefore(2);

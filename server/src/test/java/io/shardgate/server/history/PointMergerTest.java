@@ -1,4 +1,5 @@
 package io.shardgate.server.history;
+import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -48,6 +49,7 @@ class PointMergerTest {
 
     private final long[] sequences = new long[SHARD_COUNT];
     private final Map<WriteId, WriteId> homesByParticipant = new HashMap<>();
+    private final long[] firstSequences = new long[SHARD_COUNT];
     private final long[] archivedSequences = new long[SHARD_COUNT];
 
     @TempDir
@@ -55,8 +57,9 @@ class PointMergerTest {
 
     private ClusterArchive archive;
     private int pointCount;
+    private boolean expectsGaps;
 
-    private static final class PositionList implements HistoryReader.Listener {
+    private final class PositionList implements HistoryReader.Listener {
         final List<FeedPosition> positions = new ArrayList<>();
         int failingIndex = -1;
 
@@ -73,7 +76,7 @@ class PointMergerTest {
 
         @Override
         public void handleGap(PointName point, int shardId, long previousSequence, long lastSequence, boolean isLost) {
-            throw new AssertionError("unexpected gap of shardId=" + shardId);
+            assertThat(expectsGaps).as("a gap of shardId=" + shardId).isTrue();
         }
     }
 
@@ -176,21 +179,75 @@ class PointMergerTest {
         }
     }
 
-    @Test
-    void positionOfThePreviousReleaseFinishesItsPointShardByShard() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", ":m"})
+    void positionOfAnEarlierReleaseRepeatsOnlyOtherShardsOfItsPoint(String suffix) throws IOException {
         writeArchive(1, false);
-        List<FeedPosition> laterPositions = resumeAfter(new FeedPosition(2, 2, 0, 0, false));
-        assertThat(laterPositions.stream().map(WriteId::fromPosition))
-                .containsExactlyInAnyOrderElementsOf(
-                        readAll().stream().map(WriteId::fromPosition).toList());
-        assertThat(laterPositions.stream()
-                        .filter(position -> position.pointNumber() == 2)
-                        .map(FeedPosition::shardId))
-                .isSorted();
+        List<FeedPosition> positions = readAll();
 
-        for (int index = 0; index < laterPositions.size(); index++) {
-            assertThat(resumeAfter(laterPositions.get(index)))
-                    .isEqualTo(laterPositions.subList(index + 1, laterPositions.size()));
+        for (FeedPosition position : positions) {
+            String text = position.formatText().replaceFirst(":\\w+$", suffix);
+            assertThat(resumeAfter(FeedPosition.parsePosition(text).orElseThrow()))
+                    .isEqualTo(positions.stream()
+                            .filter(other -> other.pointNumber() >= position.pointNumber())
+                            .filter(other ->
+                                    other.shardId() != position.shardId() || other.sequence() > position.sequence())
+                            .toList());
+        }
+    }
+
+    /** Without the first write of shard 0, its chain has a gap. With it, shard 0 waits for shard 1, or lets it go first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void segmentThatFillsAGapMakesAResumedReaderSkipNothing(boolean isHomeArchived) throws IOException {
+        createArchive();
+        WriteId home = logHome(1);
+        logParticipant(0, home);
+        logHome(0);
+        logHome(2);
+        archivedSequences[0] = sequences[0];
+        archivedSequences[1] = isHomeArchived ? sequences[1] : 0;
+        archivedSequences[2] = sequences[2];
+        firstSequences[0] = 1;
+        writePoint(PointName.Kind.INCONSISTENT);
+        writePoint();
+
+        assertNoOmissionAfterChange(new SegmentName(0, 0, 1), true);
+    }
+
+    /** The first reader delivers the home early because of a participant, which the resumed one lacks, and conversely. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changedOrderMakesAResumedReaderSkipNothing(boolean isSegmentLate) throws IOException {
+        createArchive();
+        logParticipant(0, logHome(2));
+        logHome(0);
+        logHome(1);
+        firstSequences[0] = 1;
+        writePoint();
+
+        assertNoOmissionAfterChange(new SegmentName(0, 0, 1), isSegmentLate);
+    }
+
+    /** The segment is either added or deleted between the first read and the resumptions. */
+    private void assertNoOmissionAfterChange(SegmentName segment, boolean isSegmentLate) throws IOException {
+        Path path = directory.resolve(Long.toHexString(CLUSTER_ID)).resolve(segment.formatPath());
+        Path hiddenPath = directory.resolve("hidden");
+        expectsGaps = true;
+        if (isSegmentLate) {
+            Files.move(path, hiddenPath);
+        }
+        List<FeedPosition> positions = readAll();
+        Files.move(isSegmentLate ? hiddenPath : path, isSegmentLate ? path : hiddenPath);
+
+        for (int index = 0; index < positions.size(); index++) {
+            List<WriteId> resumedWrites = resumeAfter(positions.get(index)).stream()
+                    .map(WriteId::fromPosition)
+                    .toList();
+            assertThat(positions.subList(index + 1, positions.size()))
+                    .map(WriteId::fromPosition)
+                    .filteredOn(write -> !write.equals(new WriteId(segment.shardId(), segment.lastSequence())))
+                    .isSubsetOf(resumedWrites);
         }
     }
 
@@ -225,8 +282,8 @@ class PointMergerTest {
     @Test
     void positionThatThePointLacksIsRefused() throws IOException {
         writeArchive(1, false);
-        assertThatThrownBy(() -> resumeAfter(new FeedPosition(2, 2, 0, 1_000, true)))
-                .hasMessageContaining("no write at position=2-2:0:1000:m");
+        assertThatThrownBy(() -> resumeAfter(new FeedPosition(2, 2, 0, 1_000, 0)))
+                .hasMessageContaining("no write at position=2-2:0:1000:");
     }
 
     private List<FeedPosition> readAll() throws IOException {
@@ -277,7 +334,7 @@ class PointMergerTest {
 
     private void writePoint(PointName.Kind kind) throws IOException {
         List<ShardChain> chains = IntStream.range(0, SHARD_COUNT)
-                .mapToObj(shardId -> new ShardChain(shardId, 0, archivedSequences[shardId], List.of(), null, 0))
+                .mapToObj(shardId -> new ShardChain(shardId, firstSequences[shardId], archivedSequences[shardId], List.of(), null, 0))
                 .toList();
         pointCount++;
         archive.writePoint(

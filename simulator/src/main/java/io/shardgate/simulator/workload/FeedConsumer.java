@@ -37,6 +37,7 @@ public final class FeedConsumer implements HistoryReader.Listener {
     private final ClusterArchive archive;
     private final UnreliableReader store;
     private final ClusterArchive unreliableArchive;
+    private final FeedResumptions resumptions;
 
     /** Has only the players whose values are known. */
     private final Map<Player, TagValues> valuesByPlayer = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ public final class FeedConsumer implements HistoryReader.Listener {
         this.archive = archive;
         store = new UnreliableReader(archive.store(), context.random());
         unreliableArchive = new ClusterArchive(store, archive.clusterId());
+        resumptions = new FeedResumptions(archive, context.coverage());
     }
 
     public void readNewPoints() throws IOException {
@@ -62,6 +64,7 @@ public final class FeedConsumer implements HistoryReader.Listener {
         if (names.isEmpty()) {
             return;
         }
+        resumptions.checkPositions(names);
         store.planOutage();
         try {
             openReader(names).readNewPoints();
@@ -84,6 +87,7 @@ public final class FeedConsumer implements HistoryReader.Listener {
 
     @Override
     public void handleEntry(FeedPosition position, ArchivedWrite entry, WriteTime time, @Nullable DecodedWrite write) {
+        resumptions.addPosition(position);
         deliveredSequences.merge(position.shardId(), position.sequence(), Math::max);
         if (write == null) {
             return;
