@@ -210,7 +210,7 @@ class SplitRecoveryTest extends SplitFixture {
         scenario.runUntil(() -> fetchShardIds().contains(UPPER_ID));
         incrementKey("NEW", UPPER_KEY);
         while (survivor.getImage().getStoreSequence(new StoreId(UPPER_ID, 0)) == 0) {
-            scenario.runCommand("SET", "{" + UPPER_KEY + "}padding", "x".repeat(4_000));
+            scenario.runCommand("SET", UPPER_KEY + "padding", "x".repeat(4_000));
             survivor.requestFlush();
             scenario.runForMillis(1_000);
         }

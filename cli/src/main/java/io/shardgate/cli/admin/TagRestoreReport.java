@@ -216,12 +216,11 @@ final class TagRestoreReport implements AutoCloseable {
         printSection(
                 output,
                 "Of those, " + laterTrades.lineCount
-                        + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item.",
+                        + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item."
+                        + (tradeRange == null || isApplied ? "" : " It needs --accept-trades " + tradeRange.formatText()),
                 laterTrades.streamLines(lossFilter),
                 CHANGES_FIELD);
-        if (tradeRange != null && !isApplied) {
-            output.write("To undo this side of those trades, add --accept-trades " + tradeRange.formatText() + "\n");
-        }
+        
         for (String cause : missingHistory) {
             output.write("These lists are incomplete: " + cause + "\n");
         }
