@@ -8,6 +8,7 @@ import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.PoolSpecification;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
@@ -34,7 +35,7 @@ class FormatLevel2RestoreTest extends BackupFixture {
         runForSeconds(2);
         runCommand("SET", POOL_KEY, "1");
 
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(FormatLevels.MIN_RUNNING);
         assertThat(fetchVersion(KEY)).isGreaterThan(1L << 40);
         assertThat(fetchVersion(POOL_KEY)).isGreaterThan(1L << 40);
     }
