@@ -1,11 +1,9 @@
 package io.shardgate.backup;
-import java.util.SplittableRandom;
 
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
-import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
@@ -20,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

@@ -1,6 +1,4 @@
 package io.shardgate.backup;
-import org.jspecify.annotations.Nullable;
-import io.shardgate.backup.store.ObjectStore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
 import io.shardgate.backup.format.SegmentName;
+import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.protocol.ShardIds;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

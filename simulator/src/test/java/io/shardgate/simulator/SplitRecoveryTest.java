@@ -1,8 +1,4 @@
 package io.shardgate.simulator;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shardgate.core.message.ReplicationMessage.FollowReply;
-import io.shardgate.core.message.ReplicationMessage.Append;
 
 import static io.shardgate.simulator.Scenario.hasType;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +8,8 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.ShardIds;
 import io.shardgate.simulator.check.ConvergenceChecker;
@@ -26,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery keeps what survives of a split shard, and no session reads past its own lost write. */
 class SplitRecoveryTest extends SplitFixture {
@@ -246,8 +246,8 @@ class SplitRecoveryTest extends SplitFixture {
         survivor.startProcess();
         scenario.cluster.getGroupHosts(1).forEach(StorageHost::startProcess);
         scenario.runForMillis(10_000);
-        scenario.network.dropMessages(Scenario.hasReceiver(survivor)
-                .and(hasType(Append.class).or(hasType(FollowReply.class))));
+        scenario.network.dropMessages(
+                Scenario.hasReceiver(survivor).and(hasType(Append.class).or(hasType(FollowReply.class))));
         lag.endFault();
 
         runRecovery(new AdminCommand.RecoverGroup(1));

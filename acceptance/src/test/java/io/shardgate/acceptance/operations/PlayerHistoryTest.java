@@ -93,7 +93,17 @@ class PlayerHistoryTest {
                     "--after",
                     lines.getLast().get("position").asString())) {
                 String trades = preview.get("laterTradeRange").asString();
-                cluster.runCommand("backup", "restore", "--from", url, "--time", time, "--tag", TAG, "--accept-trades", trades)
+                cluster.runCommand(
+                                "backup",
+                                "restore",
+                                "--from",
+                                url,
+                                "--time",
+                                time,
+                                "--tag",
+                                TAG,
+                                "--accept-trades",
+                                trades)
                         .assertSuccess();
                 await().atMost(WAIT_TIMEOUT).until(feed::readOutput, output -> output.contains("[[\"sword\",\"1\"]]"));
             }

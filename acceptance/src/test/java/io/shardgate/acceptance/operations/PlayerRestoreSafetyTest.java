@@ -71,7 +71,10 @@ class PlayerRestoreSafetyTest {
 
         CommandResult refusal = restoreTag("ivy", time, getRouterAddress());
         refusal.assertFailure("nothing was restored", "--accept-trades");
-        assertThat(refusal.parseJson().get("laterTrades")).singleElement().asString().contains("{jon}:gold");
+        assertThat(refusal.parseJson().get("laterTrades"))
+                .singleElement()
+                .asString()
+                .contains("{jon}:gold");
         String firstRange = refusal.parseJson().get("laterTradeRange").asString();
         runWrite("TXN 3 SET {ivy}:gold 0 3 SET {kim}:gold 60");
         CommandResult laterRefusal = restoreTag("ivy", time, getRouterAddress(), "--accept-trades", firstRange);
@@ -80,7 +83,8 @@ class PlayerRestoreSafetyTest {
         try (Jedis jedis = cluster.connectJedis(0)) {
             assertThat(jedis.get("{ivy}:gold")).isEqualTo("0");
             String range = laterRefusal.parseJson().get("laterTradeRange").asString();
-            restoreTag("ivy", time, getRouterAddress(), "--accept-trades", range).assertSuccess();
+            restoreTag("ivy", time, getRouterAddress(), "--accept-trades", range)
+                    .assertSuccess();
             assertThat(jedis.get("{ivy}:gold")).isEqualTo("100");
         }
     }

@@ -1,5 +1,4 @@
 package io.shardgate.cli.admin;
-import org.jspecify.annotations.Nullable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options and the steps of {@code backup restore --tag}, which is one guarded write to a running cluster. */
@@ -53,7 +53,8 @@ final class TagRestore extends RouterSelection {
             names = "--accept-trades",
             paramLabel = "FIRST-LAST",
             converter = TradeRange.Converter.class,
-            description = "With --tag: undo this side of the later trades with these sequences, as --dry-run prints them.")
+            description =
+                    "With --tag: undo this side of the later trades with these sequences, as --dry-run prints them.")
     private @Nullable TradeRange acceptedTrades;
 
     /** The guards of the write refer to the live keys that were read, so the history must reach that read to name each trade that it undoes. */

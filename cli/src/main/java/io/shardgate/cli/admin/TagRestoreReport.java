@@ -1,5 +1,4 @@
 package io.shardgate.cli.admin;
-import org.jspecify.annotations.Nullable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -217,10 +217,12 @@ final class TagRestoreReport implements AutoCloseable {
                 output,
                 "Of those, " + laterTrades.lineCount
                         + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item."
-                        + (tradeRange == null || isApplied ? "" : " It needs --accept-trades " + tradeRange.formatText()),
+                        + (tradeRange == null || isApplied
+                                ? ""
+                                : " It needs --accept-trades " + tradeRange.formatText()),
                 laterTrades.streamLines(lossFilter),
                 CHANGES_FIELD);
-        
+
         for (String cause : missingHistory) {
             output.write("These lists are incomplete: " + cause + "\n");
         }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.backup.WriteFeed;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
-import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;

@@ -50,7 +50,8 @@ final class Resumption {
         if (earlierNames.isEmpty() || names.stream().noneMatch(position::isInPoint)) {
             return null;
         }
-        // A shard may wait in a point that is not consistent. Of the points with one number, the earlier reader may have read any.
+        // A shard may wait in a point that is not consistent. Of the points with one number, the earlier reader may
+        // have read any.
         long baseNumber = position.pointNumber() - 1;
         boolean isBaseDelivered = false;
         for (PointName name : earlierNames.reversed()) {
@@ -61,7 +62,8 @@ final class Resumption {
                 baseNumber = isBaseDelivered ? name.number() : name.number() - 1;
             }
         }
-        long selectedNumber = isBaseDelivered ? baseNumber : earlierNames.getFirst().number();
+        long selectedNumber =
+                isBaseDelivered ? baseNumber : earlierNames.getFirst().number();
         List<PointName> baseNames = earlierNames.stream()
                 .filter(name -> name.number() == selectedNumber)
                 .toList();

@@ -19,7 +19,6 @@ import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommitCommands;
 import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,7 +108,6 @@ class HistoryReaderTest implements HistoryReader.Listener {
     }
 
     @Test
-    
     void resumedReaderContinuesInTheFirstPointAfterMissingPoints() throws IOException {
         shard.runWrite(11_000, "SET {ann} 1");
         shard.writePoint(2, 20_000);
@@ -190,7 +188,8 @@ class HistoryReaderTest implements HistoryReader.Listener {
         gaps.clear();
 
         // Without its digest, the position makes the reader repeat the point.
-        resumeReader(new FeedPosition(4, position.pointMillis(), 0, position.sequence(), 0)).readNewPoints();
+        resumeReader(new FeedPosition(4, position.pointMillis(), 0, position.sequence(), 0))
+                .readNewPoints();
 
         assertThat(gaps).endsWith("lost 0:2..100");
         assertThat(writes).extracting(DecodedWrite::sequence).containsExactly(2L);

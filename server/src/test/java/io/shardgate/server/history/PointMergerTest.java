@@ -1,5 +1,4 @@
 package io.shardgate.server.history;
-import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -21,6 +20,7 @@ import io.shardgate.protocol.command.CommitDecision;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.storage.log.ShardWrite;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -334,7 +334,8 @@ class PointMergerTest {
 
     private void writePoint(PointName.Kind kind) throws IOException {
         List<ShardChain> chains = IntStream.range(0, SHARD_COUNT)
-                .mapToObj(shardId -> new ShardChain(shardId, firstSequences[shardId], archivedSequences[shardId], List.of(), null, 0))
+                .mapToObj(shardId -> new ShardChain(
+                        shardId, firstSequences[shardId], archivedSequences[shardId], List.of(), null, 0))
                 .toList();
         pointCount++;
         archive.writePoint(

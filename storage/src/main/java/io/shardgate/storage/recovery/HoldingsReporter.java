@@ -122,9 +122,7 @@ final class HoldingsReporter {
     private LogProjection.MovedStore findEndOfClone(Report report, ShardReplica replica) {
         LogProjection projection = report.projection();
         ShardState parent = findLostParent(replica);
-        if (parent != null
-                && report.isKeptLogCertain()
-                && parent.getSequence() <= replica.getCommittedSequence()) {
+        if (parent != null && report.isKeptLogCertain() && parent.getSequence() <= replica.getCommittedSequence()) {
             LogProjection.MovedStore end = Objects.requireNonNullElse(
                     projection.findMovedStore(parent.getStoreId()),
                     new LogProjection.MovedStore(
