@@ -39,10 +39,6 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
     private static final String PART_PREFIX = "part-";
     private static final String ABOVE_ALL_NAMES = "~";
 
-    private interface StoreRead<T extends @Nullable Object> {
-        T readValue() throws IOException;
-    }
-
     /** Writes the cluster's marker, after which other processes can open the archive. An existing archive needs no space for it. */
     public static ClusterArchive createArchive(ObjectStore.Factory stores, String url, long clusterId)
             throws IOException {
@@ -262,20 +258,15 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         byte[] _ = decodeEnvelope(name, marker);
     }
 
+    /** An unmounted directory looks empty, and may return before the marker is read. So only a read after that shows an absence. */
     private List<String> listNames(String directory, long firstNumber) throws IOException {
-        return readWithMarker(
-                () -> store.listObjects(formatName(directory), formatNumber(firstNumber), ABOVE_ALL_NAMES),
-                List::isEmpty);
-    }
-
-    /** An unmounted directory looks empty, and may be mounted again before the marker is read. So only a read after the marker shows an absence. */
-    private <T extends @Nullable Object> T readWithMarker(StoreRead<T> read, Predicate<T> isAbsent) throws IOException {
-        T result = read.readValue();
-        if (!isAbsent.test(result)) {
-            return result;
+        String firstName = formatNumber(firstNumber);
+        List<String> names = store.listObjects(formatName(directory), firstName, ABOVE_ALL_NAMES);
+        if (names.isEmpty()) {
+            requireMarker("the archive");
+            names = store.listObjects(formatName(directory), firstName, ABOVE_ALL_NAMES);
         }
-        requireMarker("the archive");
-        return read.readValue();
+        return names;
     }
 
     private void deleteObjectsBefore(String directory, long number) throws IOException {
@@ -293,8 +284,14 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
                         .array()));
     }
 
+    /** Confirms an absence as {@link #listNames} does. */
     private byte @Nullable [] findObject(String path) throws IOException {
-        return this.<byte @Nullable []>readWithMarker(() -> store.findObject(formatName(path)), Objects::isNull);
+        byte[] object = store.findObject(formatName(path));
+        if (object == null) {
+            requireMarker("the archive");
+            object = store.findObject(formatName(path));
+        }
+        return object;
     }
 
     private byte[] readObject(String path) throws IOException {
