@@ -78,11 +78,14 @@ def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
 
 
 def list_shape_tests(is_quick: bool) -> dict[str, Test]:
-    """Returns the tests with other players than bench's default ones. Quick ones fit four cores."""
+    """Returns the tests with other players than bench's default ones. Quick ones fit four cores.
+
+    Most use the plain driver, which is the same on every release and does not protect the servers.
+    """
     write_rate, warm_up_seconds, megabytes = (1000, 12, 200) if is_quick else (8000, 12, 1000)
     page_cache_mib = 64 if is_quick else 128
     node_memory_mib = 768 if is_quick else 1024
-    timing = f"--warm-up {warm_up_seconds}s --duration 4s --permanent-id-share 0.1"
+    timing = f"--warm-up {warm_up_seconds}s --duration 4s --permanent-id-share 0.1 --driver plain"
     moves = f"{timing} --move-count {1 if is_quick else 2} --after-switch 2s --move-timeout 40s --players 200"
     hot_load = f"--rate {write_rate} --read-rate {write_rate // 2} --background-rate {write_rate // 4}"
     hot_load += f" --login-rate {write_rate // 250}"

@@ -10,7 +10,6 @@ import io.shardgate.client.RespConnection;
 import io.shardgate.client.RetryCounts;
 import io.shardgate.client.RetryPolicy;
 import io.shardgate.client.ShardgateException;
-import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.RespWriter;
@@ -18,12 +17,14 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
-/** One event loop's unpipelined connections, spread over all routers. The caller bounds the number of requests. */
+/** One event loop's connections, spread over all routers. Each has one request at a time, or with {@code MULTIPLEX} any
+ * number. The caller bounds the number of requests. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers end with the event loop.
 final class RespConnectionPool {
     private static final long TIMER_INTERVAL_MILLIS = 100;
@@ -31,22 +32,26 @@ final class RespConnectionPool {
     private final EventLoop eventLoop;
     private final ClientSettings settings;
     private final int connectionCount;
+    private final boolean isMultiplexed;
     private final GameCommands commands;
     private final RetryCounts retryCounts;
     private final List<PooledConnection> connections = new ArrayList<>();
     private final Queue<PooledConnection> idleConnections = new ArrayDeque<>();
     private final Queue<Exchange> waitingExchanges = new ArrayDeque<>();
     private long nextRouterIndex = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    private long lastCallId;
 
     RespConnectionPool(
             EventLoop eventLoop,
             ClientSettings settings,
             int connectionCount,
+            boolean isMultiplexed,
             GameCommands commands,
             RetryCounts retryCounts) {
         this.eventLoop = eventLoop;
         this.settings = settings;
         this.connectionCount = connectionCount;
+        this.isMultiplexed = isMultiplexed;
         this.commands = commands;
         this.retryCounts = retryCounts;
     }
@@ -56,8 +61,8 @@ final class RespConnectionPool {
     }
 
     /** May be called from any thread. */
-    void submitRequest(Request request, TextToken token) {
-        eventLoop.execute(new Exchange(request, token));
+    void submitRequest(Request request, SessionProtocol session) {
+        eventLoop.execute(new Exchange(request, session));
     }
 
     private void sendWaitingExchanges() {
@@ -85,24 +90,23 @@ final class RespConnectionPool {
     /** One request over all of its attempts. Running it queues the next attempt. */
     private final class Exchange implements Runnable {
         private final Request request;
-        private final TextToken token;
-        private final byte[] sentToken;
+        private final SessionProtocol session;
+        private final SessionProtocol.Envelope envelope;
         private final byte[][] arguments;
-        private final byte @Nullable [] requestId;
         private final long deadlineNanos;
         private int retryCount;
         private boolean hasUnknownAttempt;
 
-        Exchange(Request request, TextToken token) {
+        Exchange(Request request, SessionProtocol session) {
             this.request = request;
-            this.token = token;
-            sentToken = token.getText();
+            this.session = session;
             arguments = commands.createArguments(request);
-            requestId = switch (request.type) {
+            byte[] requestId = switch (request.type) {
                 case PURCHASE -> request.getPurchase().requestId().getBytes(StandardCharsets.US_ASCII);
                 case CREATE -> RequestIds.generateUuidV7(System.currentTimeMillis(), ThreadLocalRandom.current());
                 case READ_PROFILE, READ_INVENTORY, READ_ITEM, READ_PLAYER -> null;
             };
+            envelope = session.createEnvelope(request, requestId);
             deadlineNanos = System.nanoTime() + settings.getCallTimeout().toNanos();
         }
 
@@ -112,28 +116,20 @@ final class RespConnectionPool {
             sendWaitingExchanges();
         }
 
-        void encodeRequest(RespWriter output) {
-            output.writeArrayHeader(2L + (requestId != null ? 2 : 0) + (request.isFresh ? 1 : 0) + arguments.length);
-            output.writeBulkString("SESSION").writeBulkString(sentToken);
-            if (requestId != null) {
-                output.writeBulkString("REQID").writeBulkString(requestId);
-            }
-            if (request.isFresh) {
-                output.writeBulkString("FRESH");
-            }
+        void encodeRequest(RespWriter output, long callId) {
+            envelope.writePrefix(output, callId, arguments.length);
             for (byte[] argument : arguments) {
                 output.writeBulkString(argument);
             }
         }
 
-        Answer decodeAnswer(RespReplyParser reply) {
-            reply.readElementCount();
-            byte[] receivedToken = reply.readBytes();
-            if (receivedToken == null) {
-                throw new MalformedReplyException("the reply of SESSION has a null token");
+        void handleReply(RespReplyParser reply) {
+            envelope.readPrefix(reply);
+            if (reply.isError()) {
+                handleError(reply.readError());
+            } else {
+                request.completeRequest(commands.decodeAnswer(request, reply));
             }
-            token.updateText(sentToken, receivedToken);
-            return commands.decodeAnswer(request, reply);
         }
 
         void handleError(String errorText) {
@@ -149,57 +145,73 @@ final class RespConnectionPool {
                 return;
             }
             if (errorCode.equals("BADTOKEN")) {
-                token.resetText();
+                session.resetState();
             }
             request.completeRequest(
                     Answer.createWithoutState(isUnknown ? Outcome.UNKNOWN : Outcome.NOT_APPLIED, errorText));
         }
     }
 
-    /** It becomes idle only after a {@code PING}, because the kernel accepts connections to a paused router. */
+    /** It becomes idle only after a first reply, because the kernel accepts connections to a paused router. */
     private final class PooledConnection extends RespConnection {
-        private @Nullable Exchange exchange;
-        private boolean isIdle;
-        private long sendNanos = System.nanoTime();
+        private final Map<Long, Exchange> exchangesByCallId = new HashMap<>();
+        private boolean isReady;
+        private long progressNanos = System.nanoTime();
 
         PooledConnection(InetSocketAddress address) {
             super(settings, address);
         }
 
-        void sendExchange(Exchange newExchange) {
-            exchange = newExchange;
-            isIdle = false;
-            sendNanos = System.nanoTime();
-            newExchange.encodeRequest(getOutput());
+        void sendExchange(Exchange exchange) {
+            if (exchangesByCallId.isEmpty()) {
+                progressNanos = System.nanoTime();
+            }
+            long callId = isMultiplexed ? ++lastCallId : 0;
+            exchangesByCallId.put(callId, exchange);
+            exchange.encodeRequest(getOutput(), callId);
             flushOutput();
+            if (isMultiplexed && connections.contains(this)) {
+                idleConnections.add(this);
+            }
         }
 
         void checkTimeout(long nowNanos) {
-            if (!isIdle && nowNanos - sendNanos > settings.getRouterTimeout().toNanos()) {
+            boolean isWaiting = !isReady || !exchangesByCallId.isEmpty();
+            if (isWaiting
+                    && nowNanos - progressNanos > settings.getRouterTimeout().toNanos()) {
                 disconnectRouter("no reply within the router timeout");
             }
         }
 
         @Override
         protected void handleOpen() {
-            sendCommand("PING");
+            sendCommand(isMultiplexed ? "MULTIPLEX" : "PING");
         }
 
         @Override
         protected void handleReply(RespReplyParser reply) {
-            Exchange current = exchange;
-            if (isIdle || (current == null && reply.isError())) {
+            progressNanos = System.nanoTime();
+            if (!isReady && !reply.isError()) {
+                isReady = true;
+                idleConnections.add(this);
+                return;
+            }
+            long callId = 0;
+            if (isMultiplexed && !reply.isError()) {
+                reply.readElementCount();
+                callId = reply.readInteger();
+            }
+            Exchange exchange = exchangesByCallId.get(callId);
+            if (exchange == null) {
                 disconnectRouter("unexpected reply=" + reply.readValue());
                 return;
             }
-            if (current != null && reply.isError()) {
-                current.handleError(reply.readError());
-            } else if (current != null) {
-                current.request.completeRequest(current.decodeAnswer(reply));
+            // If the reply is malformed, the close of the connection retries the request.
+            exchange.handleReply(reply);
+            exchangesByCallId.remove(callId);
+            if (!isMultiplexed) {
+                idleConnections.add(this);
             }
-            exchange = null;
-            isIdle = true;
-            idleConnections.add(this);
         }
 
         @Override
@@ -211,9 +223,7 @@ final class RespConnectionPool {
         protected void handleClose(String errorText) {
             connections.remove(this);
             idleConnections.remove(this);
-            if (exchange != null) {
-                exchange.handleError(errorText);
-            }
+            exchangesByCallId.values().forEach(exchange -> exchange.handleError(errorText));
         }
     }
 }

@@ -16,18 +16,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
-/** Behaves as a pooled stock Redis client: RESP2, one request at a time on each connection, and text tokens. */
+/** Speaks the protocol without the Java client, and so without its pacing of bulk reads and of retries. */
 public final class RespDriver implements Driver {
-    private static final int DEFAULT_CONNECTION_COUNT = 256;
-
     private final EventLoopGroup eventLoops;
     private final List<RespConnectionPool> pools = new ArrayList<>();
     private final RetryCounts retryCounts = new RetryCounts();
     private final int shardCount;
-    private final SessionToken.EntryVisitor entryListener;
+    private final Supplier<SessionProtocol> sessionFactory;
 
+    /** Behaves as a pooled stock Redis client: RESP2, one request at a time on each connection, and text tokens. */
     public static final class RespFactory implements Factory {
+        private static final int DEFAULT_CONNECTION_COUNT = 256;
+
         @Override
         public String getName() {
             return "resp";
@@ -37,16 +39,48 @@ public final class RespDriver implements Driver {
         public Driver openDriver(ClientSettings settings, int connectionCount, Dataset dataset) throws IOException {
             try (ShardgateClient client = MultiplexDriver.connectClient(settings)) {
                 int count = connectionCount == 0 ? DEFAULT_CONNECTION_COUNT : connectionCount;
+                KnownShards knownShards = dataset.getKnownShards();
+                SessionToken.EntryVisitor entryListener = (shardId, _) -> {
+                    if (knownShards.isEnabled()) {
+                        knownShards.addShard(client.getPools(), shardId);
+                    }
+                };
+                int shardCount = MultiplexDriver.countShards(client, dataset);
                 return new RespDriver(
                         settings,
                         count,
+                        false,
                         new GameCommands(dataset),
-                        MultiplexDriver.countShards(client, dataset),
-                        (shardId, _) -> {
-                            if (dataset.getKnownShards().isEnabled()) {
-                                dataset.getKnownShards().addShard(client.getPools(), shardId);
-                            }
-                        });
+                        shardCount,
+                        () -> new TextToken(entryListener));
+            }
+        }
+    }
+
+    /** Behaves as the simplest library of a third party: {@code MULTIPLEX} without options. */
+    public static final class PlainFactory implements Factory {
+        private static final int DEFAULT_CONNECTION_COUNT = 8;
+
+        @Override
+        public String getName() {
+            return "plain";
+        }
+
+        @Override
+        public Driver openDriver(ClientSettings settings, int connectionCount, Dataset dataset) throws IOException {
+            if (!dataset.getParameters().extractPoolName().isEmpty()) {
+                throw new IllegalArgumentException("--driver plain and --pool exclude each other");
+            }
+            try (ShardgateClient client = MultiplexDriver.connectClient(settings)) {
+                int count = connectionCount == 0 ? DEFAULT_CONNECTION_COUNT : connectionCount;
+                int shardCount = client.getShardCount();
+                return new RespDriver(
+                        settings,
+                        count,
+                        true,
+                        new GameCommands(dataset),
+                        shardCount,
+                        () -> new PlainEntries(playerId -> dataset.computeShardId(playerId, shardCount)));
             }
         }
     }
@@ -54,24 +88,30 @@ public final class RespDriver implements Driver {
     private RespDriver(
             ClientSettings settings,
             int connectionCount,
+            boolean isMultiplexed,
             GameCommands commands,
             int shardCount,
-            SessionToken.EntryVisitor entryListener) {
-        this.entryListener = entryListener;
+            Supplier<SessionProtocol> sessionFactory) {
+        this.sessionFactory = sessionFactory;
         this.shardCount = shardCount;
         int threadCount = settings.getThreadCount();
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("bench-resp", true), NioIoHandler.newFactory());
         eventLoops.forEach(eventLoop -> pools.add(new RespConnectionPool(
-                (EventLoop) eventLoop, settings, Math.ceilDiv(connectionCount, threadCount), commands, retryCounts)));
+                (EventLoop) eventLoop,
+                settings,
+                Math.ceilDiv(connectionCount, threadCount),
+                isMultiplexed,
+                commands,
+                retryCounts)));
         pools.forEach(RespConnectionPool::startTimer);
     }
 
     @Override
     public DriverSession createSession() {
-        TextToken token = new TextToken(entryListener);
+        SessionProtocol session = sessionFactory.get();
         return request ->
-                pools.get(ThreadLocalRandom.current().nextInt(pools.size())).submitRequest(request, token);
+                pools.get(ThreadLocalRandom.current().nextInt(pools.size())).submitRequest(request, session);
     }
 
     @Override

@@ -33,13 +33,15 @@ public final class ConnectionOptions {
     @Option(
             names = "--driver",
             paramLabel = "NAME",
-            description = "multiplex (default): the Java client. resp: unpipelined connections with SESSION.")
+            description = "multiplex (default): the Java client. resp: unpipelined connections with SESSION."
+                    + " plain: MULTIPLEX without options.")
     private String driverName = "multiplex";
 
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "Connections in total. Default: 256 for resp; up to 8 for each thread for multiplex.")
+            description =
+                    "Connections in total. Default: 256 for resp; 8 for plain; up to 8 for each thread for multiplex.")
     private int connectionCount;
 
     @Option(names = "--shard-affinity", description = "multiplex: choose the router by the shard.")
