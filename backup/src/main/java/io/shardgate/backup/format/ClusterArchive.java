@@ -256,10 +256,13 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
         byte[] _ = decodeEnvelope(name, marker);
     }
 
+    /** An unmounted directory looks empty, and may return before the marker is read. So only a read after that shows an absence. */
     private List<String> listNames(String directory, long firstNumber) throws IOException {
-        List<String> names = store.listObjects(formatName(directory), formatNumber(firstNumber), ABOVE_ALL_NAMES);
+        String firstName = formatNumber(firstNumber);
+        List<String> names = store.listObjects(formatName(directory), firstName, ABOVE_ALL_NAMES);
         if (names.isEmpty()) {
             requireMarker("the archive");
+            names = store.listObjects(formatName(directory), firstName, ABOVE_ALL_NAMES);
         }
         return names;
     }
@@ -279,10 +282,12 @@ public record ClusterArchive(ObjectStore store, long clusterId) {
                         .array()));
     }
 
+    /** Confirms an absence as {@link #listNames} does. */
     private byte @Nullable [] findObject(String path) throws IOException {
         byte[] object = store.findObject(formatName(path));
         if (object == null) {
             requireMarker("the archive");
+            object = store.findObject(formatName(path));
         }
         return object;
     }
