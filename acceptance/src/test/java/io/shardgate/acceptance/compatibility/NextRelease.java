@@ -58,6 +58,15 @@ final class NextRelease {
 
     /** Creates an unpacked release from the jars in {@code libraryDirectory}, and returns its launcher. */
     static Path buildRelease(Path libraryDirectory, Path outputDirectory) throws IOException {
+return buildRelease(libraryDirectory, outputDirectory, EDITS);
+}
+
+/** Like {@link #buildRelease(Path, Path)}, but the release only lacks the levels above the lowest running one. */
+static Path buildLowestLevelRelease(Path libraryDirectory, Path outputDirectory) throws IOException {
+return buildRelease(libraryDirectory, outputDirectory, List.of(new Edit("FormatLevels.java", "MAX_SUPPORTED = \\d+", "MAX_SUPPORTED = MIN_RUNNING")));
+}
+
+private static Path buildRelease(Path libraryDirectory, Path outputDirectory, List<Edit> edits) throws IOException {
         RunningCommand.runProgram("cp", "-a", RunningCommand.LAUNCHER.getParent(), outputDirectory)
                 .assertSuccess();
         // The launcher takes a directory with this script for a checkout.
@@ -69,7 +78,7 @@ final class NextRelease {
         Path applicationJar = newLibraryDirectory.resolve("shardgate.jar");
         Path classDirectory = outputDirectory.resolve("classes");
         compileSources(
-                writeSources(Files.createDirectory(outputDirectory.resolve("sources"))),
+                writeSources(Files.createDirectory(outputDirectory.resolve("sources")), edits),
                 applicationJar,
                 classDirectory);
         // The application's jar precedes the modules' jars in the class path, so its classes replace theirs.
@@ -85,14 +94,14 @@ final class NextRelease {
     }
 
     /** Includes the unedited files into which the compiler has inlined the highest level. */
-    private static List<Path> writeSources(Path sourceDirectory) throws IOException {
-        List<Edit> unusedEdits = new ArrayList<>(EDITS);
+    private static List<Path> writeSources(Path sourceDirectory, List<Edit> edits) throws IOException {
+        List<Edit> unusedEdits = new ArrayList<>(edits);
         List<Path> sources = new ArrayList<>();
         for (String module : List.of("core", "storage", "transport", "router", "coordinator", "server")) {
             for (Path file : listFiles(RunningCommand.CHECKOUT_DIRECTORY.resolve(module + "/src/main"), ".*\\.java")) {
                 String original = Files.readString(file);
                 String edited = original;
-                for (Edit edit : EDITS) {
+                for (Edit edit : edits) {
                     if (file.endsWith(edit.fileName())
                             && Pattern.compile(edit.pattern()).matcher(edited).find()) {
                         edited = edited.replaceAll(

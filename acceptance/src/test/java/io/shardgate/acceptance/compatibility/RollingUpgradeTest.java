@@ -3,6 +3,7 @@ package io.shardgate.acceptance.compatibility;
 import static io.shardgate.acceptance.compatibility.NextRelease.NEXT_LEVEL;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.core.codec.FormatLevels.MAX_SUPPORTED;
+import static io.shardgate.core.codec.FormatLevels.MIN_RUNNING;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -26,9 +27,7 @@ class RollingUpgradeTest {
     void rollsForwardAndBackUntilLevelIsRaised(@TempDir Path releaseDirectory) throws IOException {
         try (ClusterFixture cluster = ClusterFixture.startCluster(1, 2, 4)) {
             Path nextLauncher = NextRelease.buildRelease(findLibraryDirectory(cluster), releaseDirectory);
-            List<String> nodeIds = cluster.listProcesses().stream()
-                    .map(process -> process.get("id").asString())
-                    .toList();
+            List<String> nodeIds = listNodeIds(cluster);
             try (BackgroundLoad load = BackgroundLoad.startWithoutMoves(cluster)) {
                 load.waitForAnswers();
 
@@ -59,7 +58,32 @@ class RollingUpgradeTest {
         }
     }
 
-    private static void raiseLevel(ClusterFixture cluster) {
+    @Test
+void upgradesFromTheLowestRunningLevel(@TempDir Path releaseDirectory) throws IOException {
+Path formerLauncher;
+try (ClusterFixture current = ClusterFixture.startCluster(1, 1, 1)) {
+formerLauncher = NextRelease.buildLowestLevelRelease(findLibraryDirectory(current), releaseDirectory);
+}
+try (ClusterFixture cluster = ClusterFixture.startCluster(formerLauncher, 1, 2, 4);
+BackgroundLoad load = BackgroundLoad.startWithoutMoves(cluster)) {
+load.waitForAnswers();
+restartNodes(cluster, RunningCommand.LAUNCHER, listNodeIds(cluster));
+assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MIN_RUNNING);
+
+cluster.runCommand("cluster", "upgrade").assertSuccess();
+
+assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MAX_SUPPORTED);
+load.waitForRecovery();
+cluster.restartNodeSafely(STORAGE_NODE_ID);
+assertThat(load.stopAndVerify().get("errorCount").asLong()).isZero();
+}
+}
+
+private static List<String> listNodeIds(ClusterFixture cluster) {
+return cluster.listProcesses().stream().map(process -> process.get("id").asString()).toList();
+}
+
+private static void raiseLevel(ClusterFixture cluster) {
         assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MAX_SUPPORTED);
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.runCommand("cluster", "upgrade").assertSuccess().stdout())
