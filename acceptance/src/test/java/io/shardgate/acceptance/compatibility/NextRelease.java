@@ -58,15 +58,18 @@ final class NextRelease {
 
     /** Creates an unpacked release from the jars in {@code libraryDirectory}, and returns its launcher. */
     static Path buildRelease(Path libraryDirectory, Path outputDirectory) throws IOException {
-return buildRelease(libraryDirectory, outputDirectory, EDITS);
-}
+        return buildRelease(libraryDirectory, outputDirectory, EDITS);
+    }
 
-/** Like {@link #buildRelease(Path, Path)}, but the release only lacks the levels above the lowest running one. */
-static Path buildLowestLevelRelease(Path libraryDirectory, Path outputDirectory) throws IOException {
-return buildRelease(libraryDirectory, outputDirectory, List.of(new Edit("FormatLevels.java", "MAX_SUPPORTED = \\d+", "MAX_SUPPORTED = MIN_RUNNING")));
-}
+    /** Like {@link #buildRelease(Path, Path)}, but the release only lacks the levels above the lowest running one. */
+    static Path buildLowestLevelRelease(Path libraryDirectory, Path outputDirectory) throws IOException {
+        return buildRelease(
+                libraryDirectory,
+                outputDirectory,
+                List.of(new Edit("FormatLevels.java", "MAX_SUPPORTED = \\d+", "MAX_SUPPORTED = MIN_RUNNING")));
+    }
 
-private static Path buildRelease(Path libraryDirectory, Path outputDirectory, List<Edit> edits) throws IOException {
+    private static Path buildRelease(Path libraryDirectory, Path outputDirectory, List<Edit> edits) throws IOException {
         RunningCommand.runProgram("cp", "-a", RunningCommand.LAUNCHER.getParent(), outputDirectory)
                 .assertSuccess();
         // The launcher takes a directory with this script for a checkout.

@@ -59,31 +59,33 @@ class RollingUpgradeTest {
     }
 
     @Test
-void upgradesFromTheLowestRunningLevel(@TempDir Path releaseDirectory) throws IOException {
-Path formerLauncher;
-try (ClusterFixture current = ClusterFixture.startCluster(1, 1, 1)) {
-formerLauncher = NextRelease.buildLowestLevelRelease(findLibraryDirectory(current), releaseDirectory);
-}
-try (ClusterFixture cluster = ClusterFixture.startCluster(formerLauncher, 1, 2, 4);
-BackgroundLoad load = BackgroundLoad.startWithoutMoves(cluster)) {
-load.waitForAnswers();
-restartNodes(cluster, RunningCommand.LAUNCHER, listNodeIds(cluster));
-assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MIN_RUNNING);
+    void upgradesFromTheLowestRunningLevel(@TempDir Path releaseDirectory) throws IOException {
+        Path formerLauncher;
+        try (ClusterFixture current = ClusterFixture.startCluster(1, 1, 1)) {
+            formerLauncher = NextRelease.buildLowestLevelRelease(findLibraryDirectory(current), releaseDirectory);
+        }
+        try (ClusterFixture cluster = ClusterFixture.startCluster(formerLauncher, 1, 2, 4);
+                BackgroundLoad load = BackgroundLoad.startWithoutMoves(cluster)) {
+            load.waitForAnswers();
+            restartNodes(cluster, RunningCommand.LAUNCHER, listNodeIds(cluster));
+            assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MIN_RUNNING);
 
-cluster.runCommand("cluster", "upgrade").assertSuccess();
+            cluster.runCommand("cluster", "upgrade").assertSuccess();
 
-assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MAX_SUPPORTED);
-load.waitForRecovery();
-cluster.restartNodeSafely(STORAGE_NODE_ID);
-assertThat(load.stopAndVerify().get("errorCount").asLong()).isZero();
-}
-}
+            assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MAX_SUPPORTED);
+            load.waitForRecovery();
+            cluster.restartNodeSafely(STORAGE_NODE_ID);
+            assertThat(load.stopAndVerify().get("errorCount").asLong()).isZero();
+        }
+    }
 
-private static List<String> listNodeIds(ClusterFixture cluster) {
-return cluster.listProcesses().stream().map(process -> process.get("id").asString()).toList();
-}
+    private static List<String> listNodeIds(ClusterFixture cluster) {
+        return cluster.listProcesses().stream()
+                .map(process -> process.get("id").asString())
+                .toList();
+    }
 
-private static void raiseLevel(ClusterFixture cluster) {
+    private static void raiseLevel(ClusterFixture cluster) {
         assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MAX_SUPPORTED);
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.runCommand("cluster", "upgrade").assertSuccess().stdout())

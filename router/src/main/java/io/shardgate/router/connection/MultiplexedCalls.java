@@ -270,19 +270,20 @@ final class MultiplexedCalls {
     }
 
     /** Returns the unfolded entry of an invalid call, because a client folds its own after an error without one. */
-private long findUnchangedEntry(Arrival arrival) {
-if (arrival.arguments().length <= getCommandIndex()) {
-return NO_SEQUENCE;
-}
-try {
-long sequence = CallEntries.parseEntries(arrival.arguments()[2], supportsEntries, router.getClusterId()).sequence();
-return Math.max(NO_SEQUENCE, FoldedSequences.discardIfFolded(sequence));
-} catch (CommandException _) {
-return NO_SEQUENCE;
-}
-}
+    private long findUnchangedEntry(Arrival arrival) {
+        if (arrival.arguments().length <= getCommandIndex()) {
+            return NO_SEQUENCE;
+        }
+        try {
+            long sequence = CallEntries.parseEntries(arrival.arguments()[2], supportsEntries, router.getClusterId())
+                    .sequence();
+            return Math.max(NO_SEQUENCE, FoldedSequences.discardIfFolded(sequence));
+        } catch (CommandException _) {
+            return NO_SEQUENCE;
+        }
+    }
 
-/** Adds a call to the connection's counts, or with {@code sign} -1 removes it. */
+    /** Adds a call to the connection's counts, or with {@code sign} -1 removes it. */
     private void countCall(int sign, long requestBytes) {
         pendingCount += sign;
         account.addBytes(sign * requestBytes);
