@@ -61,12 +61,12 @@ final class NextRelease {
         return buildRelease(libraryDirectory, outputDirectory, EDITS);
     }
 
-    /** Like {@link #buildRelease(Path, Path)}, but the release only lacks the levels above the lowest running one. */
+    /** Like {@link #buildRelease(Path, Path)}, but this build only reports the lowest running level as its highest. */
     static Path buildLowestLevelRelease(Path libraryDirectory, Path outputDirectory) throws IOException {
         return buildRelease(
                 libraryDirectory,
                 outputDirectory,
-                List.of(new Edit("FormatLevels.java", "MAX_SUPPORTED = \\d+", "MAX_SUPPORTED = MIN_RUNNING")));
+                List.of(new Edit("Environment.java", "MAX_SUPPORTED", "MIN_RUNNING")));
     }
 
     private static Path buildRelease(Path libraryDirectory, Path outputDirectory, List<Edit> edits) throws IOException {
