@@ -30,6 +30,9 @@ abstract class ArchivedDataTestBase extends ReleasedDataTestBase {
 
     abstract List<String> listArchivedFixtures();
 
+    /** Takes the operator's steps, if any, that let extracted data directories continue their backup. */
+    void adoptArchive(ClusterFixture cluster, String archiveUrl) {}
+
     @AfterEach
     void deleteArchive() {
         runProgram("rm", "-rf", configuredArchiveDirectory).assertSuccess();
@@ -65,6 +68,7 @@ abstract class ArchivedDataTestBase extends ReleasedDataTestBase {
             runProgram("mv", cluster.getDirectory().resolve("archive"), configuredArchiveDirectory)
                     .assertSuccess();
             cluster.startAllNodes();
+            adoptArchive(cluster, "file://" + configuredArchiveDirectory);
             cluster.runCommand("cluster", "upgrade").assertSuccess();
             assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(FormatLevels.MAX_SUPPORTED);
             checkContent(cluster);

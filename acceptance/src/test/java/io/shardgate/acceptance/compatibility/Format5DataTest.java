@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.compatibility;
 
+import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,15 @@ class Format5DataTest extends ArchivedDataTestBase {
     @Override
     List<String> listArchivedFixtures() {
         return List.of("archived", "level-4");
+    }
+
+    /** The archive's points identify the original data directories, of which the extracted ones are copies. */
+    @Override
+    void adoptArchive(ClusterFixture cluster, String archiveUrl) {
+        cluster.waitForStatus(status -> status.get("problems").toString().contains("may be a copy"));
+        cluster.runCommand("backup", "stop").assertSuccess();
+        cluster.runCommand("backup", "start", "--to", archiveUrl, "--interval", "2s", "--retention", "18000d")
+                .assertSuccess();
     }
 
     @Test
