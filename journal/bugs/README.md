@@ -86,6 +86,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A retried unlock overtook a refused save](retry-overtakes-refused-save.md)
 - [A refused save held no slot in a connection's second outage](second-outage-starts-no-hold.md)
 - [Limit: `SIGTERM` can cut a pipeline that is still arriving](sigterm-cuts-arriving-pipeline.md)
+- [Three defaults of the router had a note instead of a fix](router-defaults-exposed-data.md)
 - [`SIGTERM` dropped the input in a router's socket](sigterm-dropped-socket-input.md)
 - [The simulated client recorded a child's entry under its root](simulated-client-misfiled-an-entry.md)
 - [A slow write of a closed connection overwrote a newer value](slow-execution-of-a-closed-write.md)

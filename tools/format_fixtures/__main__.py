@@ -17,10 +17,10 @@ CONVERTING = "converting"
 # An earlier release creates these clusters, and their format level is never raised.
 LEVELS_BY_FIXTURE = {"level-3": 3, "level-4": 4}
 OMITTED_FIXTURES_BY_FORMAT = {
-    1: {"pools", "restarted", "archived", CONVERTING, *LEVELS_BY_FIXTURE},
-    2: {"handoff-lost", "restarted", "archived", *LEVELS_BY_FIXTURE},
-    3: {"handoff-lost", "archived", CONVERTING, *LEVELS_BY_FIXTURE},
-    4: {"handoff-lost", CONVERTING, *LEVELS_BY_FIXTURE},
+    1: {"pools", "restarted", "archived", CONVERTING, INTERFACE, *LEVELS_BY_FIXTURE},
+    2: {"handoff-lost", "restarted", "archived", INTERFACE, *LEVELS_BY_FIXTURE},
+    3: {"handoff-lost", "archived", CONVERTING, INTERFACE, *LEVELS_BY_FIXTURE},
+    4: {"handoff-lost", CONVERTING, INTERFACE, *LEVELS_BY_FIXTURE},
     5: {"handoff-lost", CONVERTING},
 }
 JSON_COMMANDS = (
