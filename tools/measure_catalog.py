@@ -180,7 +180,7 @@ def list_shape_tests(is_quick: bool) -> dict[str, Test]:
             1,
             False,
             f"save-burst {game} --value-size 40KB,500KB --active-players 1000 --save-share 0"
-            f" --save-rate {write_rate // 16}",
+            f" --save-rate {300 if is_quick else 800}",
             summary=burst_summary,
         ),
         "cold-batch-job": create_cold_test(1, f"batch-job {game}", job_summary),

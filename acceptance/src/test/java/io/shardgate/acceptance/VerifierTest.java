@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 import tools.jackson.databind.JsonNode;
 
@@ -91,6 +92,30 @@ class VerifierTest {
     void readsEveryCreatedPlayer() {
         assertThat(runVerify().assertSuccess().parseJson().get("liveReadCount").asInt())
                 .isEqualTo(PLAYER_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"resp", "plain"})
+    void acceptsTheHistoryOfEachDriver(String driverName) {
+        JsonNode report = ClusterFixture.getSharedCluster()
+                .runCommand(
+                        "bench",
+                        "--driver=" + driverName,
+                        "--connections=4",
+                        "--players=20",
+                        "--player-size=20KB",
+                        "--item-size=24B,2KB",
+                        "--permanent-id-share=0.5",
+                        "--resend-share=0.2",
+                        "--write-share=0.5",
+                        "--rate=200",
+                        "--warm-up=0s",
+                        "--duration=2s",
+                        "--json")
+                .assertSuccess()
+                .parseJson();
+        assertThat(report.at("/verdict/acknowledgedPurchaseCount").asLong()).isPositive();
+        assertThat(report.at("/verdict/resendCount").asLong()).isPositive();
     }
 
     @ParameterizedTest

@@ -127,6 +127,26 @@ class BenchCommandTest {
     }
 
     @Test
+    void checksABurstOfSavesOfVaryingSizeAgainFromItsHistory() {
+        createDatabase(Defect.NONE);
+        String history = directory.resolve("history").toString();
+        JsonNode report = runRealPlayers(
+                        "save-burst",
+                        "--item-size=24,300",
+                        "--value-size=100,5000",
+                        "--save-rate=4000",
+                        "--history",
+                        history,
+                        "--json")
+                .parseJson();
+        assertThat(report.at("/verdict/isValid").asBoolean()).isTrue();
+        assertThat(report.at("/phases/1/streams/1/writes/count").asLong())
+                .isGreaterThan(report.at("/phases/0/streams/1/writes/count").asLong());
+        assertThat(runCommand(new TestVerify(), DRIVER_OPTIONS, history).output)
+                .contains("players again", "Verdict: OK");
+    }
+
+    @Test
     void missesARequirementIfPurchasesFailInALoginBurst() {
         createDatabase(Defect.NONE);
         Result result = runRealPlayers("login-burst");
@@ -165,6 +185,8 @@ class BenchCommandTest {
     @ParameterizedTest
     @CsvSource({
         "--cold-start, need --player-size",
+        "--item-size=100, need --player-size",
+        "'--value-size=200,100', must not exceed maxBytes=100",
         "--write-share=1.5, --write-share=1.5 must be between 0 and 1",
         "--zipf=1, --zipf=1.0 must be",
         "--concurrency=4, exclude each other",

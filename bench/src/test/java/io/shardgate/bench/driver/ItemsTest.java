@@ -3,8 +3,13 @@ package io.shardgate.bench.driver;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +17,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 class ItemsTest {
     private static final Dataset.Parameters PARAMETERS = new Dataset.Parameters("test", 1024, 1, 512, 300_000);
+    private static final Dataset.Parameters RANDOM_PARAMETERS =
+            new Dataset.Parameters("test", 1024, 1, new SizeRange(512, 5000), 1_000_000, new SizeRange(200, 800));
     private static final int PLAYER_ID = 3;
     private static final long PRICE = 700_021;
 
@@ -55,6 +62,44 @@ class ItemsTest {
                     .as("bitIndex=%d", bitIndex)
                     .isEqualTo(Outcome.CORRUPT);
         }
+    }
+
+    @Test
+    void createsIncompressibleItemsOfTheEstimatedSize() throws IOException {
+        Items randomItems = new Dataset(RANDOM_PARAMETERS, 1).getItems();
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        double byteCount = 0;
+        try (DeflaterOutputStream output = new DeflaterOutputStream(compressed)) {
+            for (int position = 0; position < randomItems.countItems(PLAYER_ID); position++) {
+                byte[] value = randomItems.createInitialValue(PLAYER_ID, Items.getInitialId(position));
+                assertThat(value).hasSizeBetween(200, 800);
+                output.write(value);
+                byteCount += value.length;
+            }
+        }
+        assertThat(byteCount / randomItems.estimatePlayerBytes(PLAYER_ID)).isBetween(0.9, 1.05);
+        assertThat(compressed.size() / byteCount).isGreaterThan(0.95);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Items.ID_STEP + 4, Items.SAVE_ID})
+    void checksTheLengthAndTheLastByteOfValuesOfVaryingSize(long itemId) {
+        Items randomItems = new Dataset(RANDOM_PARAMETERS, 1).getItems();
+        Set<Integer> lengths = new HashSet<>();
+        for (long price = PRICE; price < PRICE + 20; price++) {
+            byte[] value = randomItems.createValue(PLAYER_ID, itemId, price);
+            lengths.add(value.length);
+            assertThat(randomItems.checkItem(PLAYER_ID, itemId, value).outcome())
+                    .isEqualTo(Outcome.OK);
+            assertThat(randomItems
+                            .checkItem(PLAYER_ID, itemId, Arrays.copyOf(value, value.length - 1))
+                            .outcome())
+                    .isEqualTo(Outcome.CORRUPT);
+            value[value.length - 1] ^= 1;
+            assertThat(randomItems.checkItem(PLAYER_ID, itemId, value).outcome())
+                    .isEqualTo(Outcome.CORRUPT);
+        }
+        assertThat(lengths).hasSizeGreaterThan(10);
     }
 
     @Test

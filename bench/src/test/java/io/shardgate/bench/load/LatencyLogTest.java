@@ -1,6 +1,7 @@
 package io.shardgate.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.shardgate.bench.load.LatencyLog.Interval;
 import java.util.List;
@@ -24,5 +25,8 @@ class LatencyLogTest {
         assertThat(log.findMaxMillis(second)).isEqualTo(2);
         assertThat(log.computeGoodput(first)).isEqualTo(1);
         assertThat(log.computeGoodput(second)).isEqualTo(2);
+        assertThat(log.findLongestGapMillis(second)).isCloseTo(500, within(0.01));
+        assertThat(log.findLongestGapMillis(new Interval(startNanos, second.endNanos() + SECOND_NANOS)))
+                .isCloseTo(1500, within(0.01));
     }
 }
