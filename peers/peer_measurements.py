@@ -27,6 +27,8 @@ from peer_clusters import (
 from peer_settings import Settings
 
 WRITE_SHARE = 0.15
+DRIVERS_BY_SYSTEM = {"shardgate": ["resp", "multiplex"], "valkey": ["valkey-pipelined", "valkey"]}
+PIPELINED_DRIVERS = {"multiplex", "valkey-pipelined"}
 VALKEY_DEFAULT_HERTZ = 10
 VALKEY_MAX_HERTZ = 500
 PLAIN_KEY = "player:__rand_int__"
@@ -74,7 +76,7 @@ class Measurer:
 
     def list_drivers(self) -> list[str]:
         """The last one runs the move and failover tests."""
-        return ["resp", "multiplex"] if self.settings.system == "shardgate" else [self.settings.system]
+        return DRIVERS_BY_SYSTEM.get(self.settings.system, [self.settings.system])
 
     def create_bench_command(self, driver: str, options: list[str]) -> list[str]:
         settings = self.settings
@@ -87,7 +89,7 @@ class Measurer:
             command = [PEER_CLIENT, *properties, "--dir", str(self.directory), "bench"]
         warm_up_seconds = self.workload.warm_up_seconds + self.get_compilation_seconds()
         command += [*options, "--json", "--driver", driver, "--warm-up", f"{warm_up_seconds}s"]
-        if driver != "multiplex" and "--connections" not in options:
+        if driver not in PIPELINED_DRIVERS and "--connections" not in options:
             command += ["--connections", settings.get_text("connections")]
         if driver == "mongodb":
             command += ["--resend-share", "0"]
@@ -133,9 +135,10 @@ class Measurer:
     def measure_saturation(self) -> list[Result]:
         results = []
         for driver in self.list_drivers():
-            concurrency = self.settings.get_text("concurrency" if driver == "multiplex" else "saturation-connections")
+            is_pipelined = driver in PIPELINED_DRIVERS
+            concurrency = self.settings.get_text("concurrency" if is_pipelined else "saturation-connections")
             options = [*self.list_game_options(self.workload.duration_seconds), "--concurrency", concurrency]
-            if driver != "multiplex":
+            if not is_pipelined:
                 options += ["--connections", concurrency]
             # Every system has the same number of load threads, and therefore of sessions.
             report = self.run_bench(driver, [*options, "--threads", "4"])

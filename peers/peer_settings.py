@@ -16,6 +16,7 @@ DEFAULT_VALUES = {
     "valkey.options": "--hash-max-listpack-value 128",
     "valkey.connections": "256",
     "valkey.saturation-connections": "3072",
+    "valkey.concurrency": "4096",
     "valkey.latency-wait-timeout-millis": "1",
     "valkey.failure-timeout-millis": "1000",
     "valkey.move-rate": "8000",

@@ -20,6 +20,9 @@ abstract class BlockingDriver implements Driver {
             throw new IllegalArgumentException("the peer drivers do not support --value-size="
                     + dataset.getParameters().saveBytes());
         }
+        if (!dataset.getParameters().itemSizes().isEmpty()) {
+            throw new IllegalArgumentException("the peer drivers store items as text, and do not support --item-size");
+        }
         records = new PlayerRecords(dataset);
         executor = new BlockingExecutor(connectionCount, settings.getCallTimeout());
     }

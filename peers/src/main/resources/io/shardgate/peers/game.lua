@@ -37,3 +37,8 @@ server.register_function{function_name = 'read_inventory', flags = {'no-writes'}
   local counters = server.call('HMGET', keys[1], 'purchases', 'gold')
   return {counters[1], counters[2], unpack(server.call('HVALS', keys[2]))}
 end}
+
+-- keys: profile, inventory. Returns the fields and values of both.
+server.register_function{function_name = 'read_player', flags = {'no-writes'}, callback = function(keys)
+  return {server.call('HGETALL', keys[1]), server.call('HGETALL', keys[2])}
+end}
