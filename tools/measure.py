@@ -43,9 +43,9 @@ def find_library_directory(launcher: Path) -> Path:
     return Path(subprocess.check_output(["bash", "-ec", script], cwd=root, text=True).strip())
 
 
-def is_first_release(generator_directory: Path) -> bool:
-    """Release 0.1.0 has no splits, and lacks the class that computes the IDs of split shards."""
-    return any(generator_directory.glob("lib/shardgate-client-0.1.*.jar"))
+def predates_splits(generator_directory: Path) -> bool:
+    """Releases 0.1.0 and 0.2.0 lack the class that computes the IDs of split shards."""
+    return any(generator_directory.glob("lib/shardgate-client-0.[12].*.jar"))
 
 
 def create_generator(launcher: Path, bench_launcher: Path, directory: Path) -> Path:
@@ -60,7 +60,7 @@ def create_generator(launcher: Path, bench_launcher: Path, directory: Path) -> P
     (bench_jar,) = (directory / "lib").glob(BENCH_JAR_PATTERN)
     bench_library = find_library_directory(bench_launcher)
     shutil.copy(next(bench_library.glob(BENCH_JAR_PATTERN)), bench_jar)
-    if is_first_release(directory):
+    if predates_splits(directory):
         protocol_jar = next(bench_library.glob("shardgate-protocol-*.jar"))
         with zipfile.ZipFile(protocol_jar) as source, zipfile.ZipFile(bench_jar, "a") as target:
             target.writestr(SHARD_IDS_CLASS, source.read(SHARD_IDS_CLASS))
@@ -201,7 +201,7 @@ def run_test(launcher: Path, generator: Path, test: Test, run_directory: Path, o
         prefix = confine_storage_nodes(generator, cluster_directory) if test.has_one_storage_core else []
         arguments = merge_arguments(f"{test.bench_arguments} --dataset {options.dataset}", options.bench_arguments)
         arguments += ["--dir", str(cluster_directory), "--monitor", monitor]
-        if is_first_release(generator.parent.parent):
+        if predates_splits(generator.parent.parent):
             arguments.append("--no-splits")
         arguments += ["--json-file", str(run_directory / "report.json")]
         command = [*prefix, str(generator), "bench", *arguments]

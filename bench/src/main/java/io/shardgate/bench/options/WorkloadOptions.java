@@ -157,7 +157,7 @@ public final class WorkloadOptions {
             description = "Purchases with a permanent request ID instead of a UUIDv7. Default: 0.")
     private double permanentIdShare;
 
-    @Option(names = "--no-splits", description = "Assume that no shard splits, as the client of release 0.1.0 needs.")
+    @Option(names = "--no-splits", description = "Assume that no shard splits, as clients before release 0.3.0 need.")
     private boolean areSplitsIgnored;
 
     @Option(
