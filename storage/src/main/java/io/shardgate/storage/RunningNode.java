@@ -43,6 +43,7 @@ import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
@@ -401,6 +402,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                         Math.min(
                                 repairs.getRetainedIndex(),
                                 data.state().getChildStores().getRetainedIndex()));
+        if (context.space().getLevel() == SpaceLevel.NORMAL) {
+            data.log().raiseFormatLevel(data.state().getFormatLevel());
+        }
         if (logRotation.rotateIfDue() && servingPrimary != null) {
             servingPrimary.refreshCommitLatency();
         }

@@ -31,6 +31,9 @@ public interface LogStore {
     /** Makes later entries go to another file, and makes {@link #discardBefore} delete the present files instead of reusing them. */
     default void rotateFiles() {}
 
+    /** Allows files that only releases which support {@code formatLevel} can read. */
+    default void raiseFormatLevel(int formatLevel) {}
+
     /** Frees the space of the discarded entries before it returns, even if that delays other writes to the device. */
     void reclaimSpace();
 

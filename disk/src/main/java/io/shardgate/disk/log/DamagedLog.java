@@ -18,7 +18,7 @@ public final class DamagedLog {
         List<Segment> segments = LogRecovery.readHeaders(io, LogRange.listSegmentPaths(directory), new ArrayList<>());
         try {
             if (!segments.isEmpty()) {
-                new BlockBackups(io, segments.getLast()).restoreBlocks(segments);
+                new BlockBackups(io, directory).restoreBlocks(segments);
             }
         } catch (CorruptionException _) {
             // The records outside the last block are still readable.

@@ -23,11 +23,14 @@ final class InspectionIo extends SegmentIo {
     void readBlocks(FileChannel channel, Path path, ByteBuffer blocks, long offset) throws IOException {
         super.readBlocks(channel, path, blocks, offset);
         for (RestoredBlock block : restoredBlocks) {
-            if (block.path().equals(path) && block.offset() >= offset && block.offset() < offset + blocks.position()) {
-                blocks.put((int) (block.offset() - offset), block.bytes());
+            if (block.path().equals(path)) {
+                SegmentReader.overlayBytes(blocks, offset, block.bytes(), block.offset());
             }
         }
     }
+
+    @Override
+    void syncPath(Path path) {}
 
     /** A start extends a file that ends within its last batch, which was then torn. In a copy, that batch may have been synced. */
     @Override

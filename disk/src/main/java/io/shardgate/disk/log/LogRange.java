@@ -2,7 +2,6 @@ package io.shardgate.disk.log;
 
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -15,11 +14,10 @@ public record LogRange(long firstIndex, long lastIndex, boolean hasBlockBackups)
     /** Changes no file. Throws a CorruptionException for each log that a start refuses. */
     public static LogRange inspectDirectory(Path directory) throws IOException {
         LogIndex index = LogRecovery.inspectLog(listSegmentPaths(directory));
-        Path backupFile = directory.resolve(BlockBackups.FILE_NAME);
         return new LogRange(
                 index.getFirstIndex(),
                 index.getLastIndex(),
-                DurableFiles.isPresent(backupFile) && Files.size(backupFile) == BlockBackups.FILE_BYTES);
+                new BlockBackups(new InspectionIo(), directory).isFileComplete());
     }
 
     static List<Path> listSegmentPaths(Path directory) throws IOException {

@@ -82,7 +82,7 @@ final class LogRecovery {
             }
         }
         if (!segments.isEmpty()) {
-            new BlockBackups(io, segments.getLast()).restoreBlocks(segments);
+            new BlockBackups(io, segments.getLast().getDirectory()).restoreBlocks(segments);
         }
         List<SegmentScan> scans = scanSegments(io, segments, scannedBytes);
         for (Path path : invalidPaths) {
@@ -92,11 +92,11 @@ final class LogRecovery {
         }
         int nextRecordNumber = replayScans(scans, getTailIndex(scans), index);
         boolean mayLackSuccessor =
-                !scans.isEmpty() && checkLastBatches(scans, new BlockBackups(io, segments.getLast()).readBackups());
+                !scans.isEmpty() && checkLastBatches(scans, new BlockBackups(io, segments.getLast().getDirectory()).readBackups());
         return new ValidLog(scans, invalidPaths, nextRecordNumber, mayLackSuccessor);
     }
 
-    /** The block copies show where the last two batches have ended. Only the later batch can be torn. Returns {@link ValidLog#mayLackSuccessor}. */
+    /** The block copies show where two recent batches have ended. Only the later one can be torn. Returns {@link ValidLog#mayLackSuccessor}. */
     private static boolean checkLastBatches(List<SegmentScan> scans, List<BlockBackups.Backup> backups) {
         int knownCount = 0;
         int incompleteCount = 0;

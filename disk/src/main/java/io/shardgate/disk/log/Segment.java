@@ -1,5 +1,7 @@
 package io.shardgate.disk.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.file.FileEnvelope;
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
@@ -26,6 +28,10 @@ record Segment(Path path, long number, long salt, long capacityBytes) {
     static Segment decodeHeader(byte[] header, Path path) throws IOException {
         ByteBuffer content = ByteBuffer.wrap(ENVELOPE.decodeContent(header, path));
         return new Segment(path, content.getLong(), content.getLong(), content.getLong());
+    }
+
+    Path getDirectory() {
+        return requireNonNull(path.getParent());
     }
 
     byte[] encodeHeader() {

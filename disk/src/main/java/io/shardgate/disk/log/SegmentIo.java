@@ -49,12 +49,18 @@ class SegmentIo {
         channel.read(blocks, offset);
     }
 
-    /** Durably replaces a damaged block. */
+    /** Durably replaces blocks that are damaged or lack a batch. */
     void restoreBlock(Path path, ByteBuffer block, long offset) throws IOException {
         LOGGER.info("restoring a block from its copy: segment={} offset={}", path, offset);
         try (FileChannel output = openFile(path, StandardOpenOption.WRITE)) {
             writeBlocks(output, block, offset);
             syncFile(output);
+        }
+    }
+
+    void syncPath(Path path) throws IOException {
+        try (FileChannel channel = openFile(path, StandardOpenOption.WRITE)) {
+            syncFile(channel);
         }
     }
 

@@ -21,6 +21,7 @@ final class SegmentReader implements AutoCloseable {
     private final ByteBuffer header = ByteBuffer.allocate(LogRecord.HEADER_BYTES);
     private final CRC32C checksum = new CRC32C();
     private long bufferOffset;
+    private BlockBackups.@Nullable Backup overlay;
 
     SegmentReader(SegmentIo io, Path path, int bufferBytes) throws IOException {
         this.io = io;
@@ -28,6 +29,21 @@ final class SegmentReader implements AutoCloseable {
         channel = io.openFile(path, StandardOpenOption.READ);
         fileBytes = channel.size();
         buffer = DirectIo.allocateBuffer(arena, bufferBytes).limit(0);
+    }
+
+    /** Makes {@code backup} replace the bytes of the file. It must precede the first read. */
+    void setOverlay(BlockBackups.Backup backup) {
+        overlay = backup;
+    }
+
+    /** Copies the part of {@code bytes} that overlaps {@code blocks} before its position. Offsets are in one file. */
+    static void overlayBytes(ByteBuffer blocks, long blocksOffset, byte[] bytes, long bytesOffset) {
+        long fromOffset = Math.max(blocksOffset, bytesOffset);
+        long toOffset = Math.min(blocksOffset + blocks.position(), bytesOffset + bytes.length);
+        if (fromOffset < toOffset) {
+            blocks.put((int) (fromOffset - blocksOffset), bytes, (int) (fromOffset - bytesOffset), (int)
+                    (toOffset - fromOffset));
+        }
     }
 
     /** Returns the record at {@code offset}, or null if no valid record starts there. */
@@ -100,6 +116,9 @@ final class SegmentReader implements AutoCloseable {
         if (offset < bufferOffset || offset >= bufferOffset + buffer.limit()) {
             bufferOffset = DirectIo.alignDown(offset);
             io.readBlocks(channel, path, buffer.clear(), bufferOffset);
+            if (overlay != null) {
+                overlayBytes(buffer, bufferOffset, overlay.bytes(), overlay.offset());
+            }
             buffer.flip();
         }
         return offset < bufferOffset + buffer.limit();

@@ -12,13 +12,27 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends batches of records to a segment. Each batch rewrites the last partial block with its existing bytes and pads
- * its own last block with zeros, so the kernel never has to read a block in order to write it. {@link BlockBackups} protects
- * the rewritten bytes.
+ * Appends batches of records to a segment. A write begins with the existing bytes of the last partial block and pads
+ * its own last block with zeros, so the kernel never has to read a block in order to write it.
+ *
+ * <p>A block with synced records is rewritten only while {@link BlockBackups} has a durable copy of them. Small batches
+ * go alternately to a copy and to the segment, so each needs one write. See journal/log-format.md.
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 512 << 10;
     private static final byte[] ZEROS = new byte[DirectIo.BLOCK_BYTES];
+
+    /** Above this size, a second write of one block costs less than writing every other batch twice. */
+    private static final int MAX_SINGLE_WRITE_BATCH_BYTES = 32 << 10;
+
+    private enum Destination {
+        /** The next write to the segment includes this batch. */
+        BACKUP,
+        /** Leaves the last partial block without a copy. */
+        SEGMENT,
+        /** The segment gets the batch, and a copy gets its last partial block. */
+        BOTH
+    }
 
     private final SegmentIo io;
     private final BlockBackups backups;
@@ -30,11 +44,17 @@ final class SegmentWriter implements AutoCloseable {
     private long bufferOffset;
     private int batchOffset;
     private int nextRecordNumber;
+    private Destination destination = Destination.BOTH;
 
-    /** Continues {@code segment} at {@code endOffset}. */
+    /** Whether a durable copy has the synced records in the buffer. */
+    private boolean hasBackup = true;
+
+    private volatile BlockBackups.@Nullable Backup unwrittenBytes;
+
+    /** Continues {@code segment} at {@code endOffset}. This or an earlier writer must first call {@link #eraseTail}. */
     SegmentWriter(SegmentIo io, Segment segment, long endOffset, int nextRecordNumber) throws IOException {
         this.io = io;
-        this.backups = new BlockBackups(io, segment);
+        this.backups = new BlockBackups(io, segment.getDirectory());
         this.segment = segment;
         this.nextRecordNumber = nextRecordNumber;
         bufferOffset = DirectIo.alignDown(endOffset);
@@ -59,13 +79,49 @@ final class SegmentWriter implements AutoCloseable {
         return bufferOffset + buffer.position();
     }
 
+    /** Returns bytes that include the synced records which the segment lacks, or null. Callable from any thread. */
+    BlockBackups.@Nullable Backup findUnwrittenBytes() {
+        return unwrittenBytes;
+    }
+
+    boolean usesSingleWrites() {
+        return backups.canHoldBatches();
+    }
+
+    /** No batch may be in progress. */
+    void enableSingleWrites() throws IOException {
+        backups.enlargeSlots(copyPartialBlock());
+    }
+
     /** Continues in an empty segment. No batch may be in progress. */
     void switchSegment(Segment nextSegment) throws IOException {
+        if (unwrittenBytes != null) {
+            syncSegment(false);
+        }
         close();
+        hasBackup = true;
         segment = nextSegment;
         bufferOffset = Segment.FIRST_RECORD_OFFSET;
         batchOffset = Segment.FIRST_RECORD_OFFSET;
         buffer.clear();
+    }
+
+    /** Precedes the records of a batch, which take {@code batchBytes}. */
+    void beginBatch(long batchBytes) throws IOException {
+        if (!hasBackup) {
+            if (buffer.position() + batchBytes <= backups.getMaxBackupBytes()
+                    && getEndOffset() + batchBytes <= segment.capacityBytes()) {
+                destination = Destination.BACKUP;
+                return;
+            }
+            backups.writeBackup(copyPartialBlock());
+            backups.syncBackups();
+        }
+        // The copy of a segment's first batch shows an inspection that the segment exists.
+        boolean isSingleWrite = usesSingleWrites()
+                && batchBytes <= MAX_SINGLE_WRITE_BATCH_BYTES
+                && getEndOffset() > Segment.FIRST_RECORD_OFFSET;
+        destination = isSingleWrite ? Destination.SEGMENT : Destination.BOTH;
     }
 
     void addRecord(LogRecord.Kind kind, long index, long term, byte[] payload) throws IOException {
@@ -87,15 +143,16 @@ final class SegmentWriter implements AutoCloseable {
 
     /** Makes the added records durable. */
     void syncBatch() throws IOException {
-        int endPosition = buffer.position();
         batchOffset = Math.toIntExact(getEndOffset());
-        BlockBackups.Backup backup = copyPartialBlock();
-        writeBuffer();
-        backups.writeBackup(backup);
-        io.syncFile(getChannel());
-        int partialBlockPosition = (int) DirectIo.alignDown(endPosition);
-        buffer.limit(endPosition).position(partialBlockPosition).compact();
-        bufferOffset += partialBlockPosition;
+        if (destination == Destination.BACKUP) {
+            BlockBackups.Backup backup = copyBuffer(0);
+            backups.writeBackup(backup);
+            backups.syncBackups();
+            unwrittenBytes = backup;
+        } else {
+            syncSegment(destination == Destination.BOTH);
+        }
+        hasBackup = destination != Destination.SEGMENT;
     }
 
     /**
@@ -115,7 +172,7 @@ final class SegmentWriter implements AutoCloseable {
                 io.writeBlocks(getChannel(), zeros.clear().limit(byteCount), offset);
             }
         }
-        syncBatch();
+        syncSegment(true);
     }
 
     @Override
@@ -138,8 +195,28 @@ final class SegmentWriter implements AutoCloseable {
         }
     }
 
+    private void syncSegment(boolean writesBackup) throws IOException {
+        int endPosition = buffer.position();
+        if (writesBackup) {
+            backups.writeBackup(copyPartialBlock());
+            // The segment's sync flushes the device's cache, and with it a direct write to the allocated slot.
+            if (!io.isDirect()) {
+                backups.syncBackups();
+            }
+        }
+        writeBuffer();
+        io.syncFile(getChannel());
+        unwrittenBytes = null;
+        int partialBlockPosition = (int) DirectIo.alignDown(endPosition);
+        buffer.limit(endPosition).position(partialBlockPosition).compact();
+        bufferOffset += partialBlockPosition;
+    }
+
     private BlockBackups.Backup copyPartialBlock() {
-        int blockPosition = (int) DirectIo.alignDown(buffer.position());
+        return copyBuffer((int) DirectIo.alignDown(buffer.position()));
+    }
+
+    private BlockBackups.Backup copyBuffer(int blockPosition) {
         byte[] bytes = new byte[buffer.position() - blockPosition];
         buffer.get(blockPosition, bytes);
         return new BlockBackups.Backup(segment.salt(), bufferOffset + blockPosition, bytes);

@@ -1,5 +1,6 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.file.DurableFiles;
@@ -118,6 +119,16 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     }
 
     @Override
+    public void raiseFormatLevel(int formatLevel) {
+        if (formatLevel >= FormatLevels.SINGLE_WRITE_LOG_SYNCS && !writer.usesSingleWrites()) {
+            changeFiles(() -> {
+                pool.provideSpace(BlockBackups.getMaxFileBytes());
+                writer.enableSingleWrites();
+            });
+        }
+    }
+
+    @Override
     public void reclaimSpace() {
         try {
             pool.reclaimSpace();
@@ -155,19 +166,26 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     }
 
     private void writeBatch(long batchBytes, FileTask recordAdder) {
+        changeFiles(() -> {
+            selectSegment(batchBytes);
+            if (writer.getEndOffset() + batchBytes > writer.getSegment().capacityBytes()) {
+                pool.provideSpace(batchBytes);
+            }
+            writer.beginBatch(batchBytes);
+            recordAdder.runTask();
+            writer.syncBatch();
+            requestSpareIfDue();
+        });
+    }
+
+    private void changeFiles(FileTask change) {
         if (writeFailure != null) {
             throw new UncheckedIOException(new IOException(
                     "log=" + directory + " accepts no changes after a failed write: " + writeFailure, writeFailure));
         }
         guard.beginCall();
         try {
-            selectSegment(batchBytes);
-            if (writer.getEndOffset() + batchBytes > writer.getSegment().capacityBytes()) {
-                pool.provideSpace(batchBytes);
-            }
-            recordAdder.runTask();
-            writer.syncBatch();
-            requestSpareIfDue();
+            change.runTask();
         } catch (IOException e) {
             writeFailure = e;
             throw new UncheckedIOException("cannot write log=" + directory + ": " + e, e);
@@ -246,6 +264,9 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         /** Later entries may have been written after the reader buffered their block. */
         private final long lastIndex = logIndex.getLastIndex();
 
+        /** Read after {@link #lastIndex}, so each entry up to that is in these bytes or in its segment. */
+        private final BlockBackups.@Nullable Backup unwrittenBytes = writer.findUnwrittenBytes();
+
         private long nextIndex;
         private long remainingBytes;
 
@@ -276,6 +297,9 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
             long bufferBytes =
                     Math.min(DirectIo.alignUp(remainingBytes + LogIndex.EXTENT_BYTES), MAX_READ_BUFFER_BYTES);
             try (SegmentReader reader = new SegmentReader(io, segment.path(), (int) bufferBytes)) {
+                if (unwrittenBytes != null && unwrittenBytes.salt() == segment.salt()) {
+                    reader.setOverlay(unwrittenBytes);
+                }
                 Extent extent = firstExtent;
                 while (extent != null && extent.segment().number() == segment.number()) {
                     readExtent(reader, extent);

@@ -5,6 +5,7 @@ import static io.shardgate.disk.DiskFixtures.createRandomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.CheckpointFailedException;
 import io.shardgate.core.disk.LogStore;
@@ -44,6 +45,7 @@ final class DiskWorkload implements AutoCloseable {
         TRUNCATE_LOG(2),
         DISCARD_LOG(3),
         RESET_LOG(1),
+        RAISE_FORMAT_LEVEL(1),
         CREATE_STORE(1),
         APPLY_BATCH(3),
         FLUSH_STORE(10),
@@ -101,6 +103,7 @@ final class DiskWorkload implements AutoCloseable {
                 case TRUNCATE_LOG -> truncateLog();
                 case DISCARD_LOG -> discardEntries();
                 case RESET_LOG -> resetLog();
+                case RAISE_FORMAT_LEVEL -> log.raiseFormatLevel(FormatLevels.MAX_SUPPORTED);
                 case CREATE_STORE -> createStore(storeId);
                 case APPLY_BATCH -> applyBatch(storeId);
                 case FLUSH_STORE -> flushStore(storeId);

@@ -15,8 +15,8 @@ class BlockBackupsTest {
     @ParameterizedTest
     @ValueSource(ints = {1_000, 4_088})
     void shortCopiesKeepNoBytesOfEarlierOnes(int earlierByteCount, @TempDir Path directory) throws IOException {
-        Segment segment = new Segment(directory.resolve("1.log"), 1, 1, 1 << 20);
-        try (BlockBackups backups = new BlockBackups(SegmentIo.createForDirectory(directory), segment)) {
+        
+        try (BlockBackups backups = new BlockBackups(SegmentIo.createForDirectory(directory), directory)) {
             backups.resetBackups(createBackup("x".repeat(earlierByteCount)));
 
             backups.writeBackup(createBackup("first"));

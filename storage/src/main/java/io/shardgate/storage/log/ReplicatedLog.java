@@ -52,6 +52,7 @@ public final class ReplicatedLog {
     private long lastIndex;
     private long submittedIndex;
     private long durableIndex;
+    private int storeFormatLevel;
 
     /** Continues the durable log after {@code index}; {@link #restoreEntry} adds the entries that follow it. */
     public ReplicatedLog(
@@ -309,6 +310,14 @@ public final class ReplicatedLog {
     /** See {@link LogStore#rotateFiles}. */
     public void rotateFiles() {
         context.runBlocking(WorkerLane.LOG, store::rotateFiles, () -> {});
+    }
+
+    /** See {@link LogStore#raiseFormatLevel}. The group has committed {@code formatLevel}. */
+    public void raiseFormatLevel(int formatLevel) {
+        if (formatLevel > storeFormatLevel) {
+            storeFormatLevel = formatLevel;
+            context.runBlocking(WorkerLane.LOG, () -> store.raiseFormatLevel(formatLevel), () -> {});
+        }
     }
 
     /** Like {@link #discardBefore}, but frees the space on the calling thread, during recovery. */
