@@ -78,6 +78,9 @@ import org.slf4j.LoggerFactory;
 final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
 
+    /** Also covers the first writes after a move's switch, for which the followers run cold code. */
+    private static final long THIRD_COPY_EXPEDITION_NANOS = 2 * NodeContext.SECOND;
+
     private record PendingSwitchover(Peer coordinator, String nodeId) {}
 
     private final NodeContext context;
@@ -286,6 +289,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case PrepareSwitchover prepare
             when moves != null && prepare.term() == data.member().getTerm() -> {
                 requests.holdWrites();
+                expediteThirdCopy();
                 switchover = new PendingSwitchover(sender, prepare.nodeId());
                 continueSwitchover();
             }
@@ -413,8 +417,19 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         duplicateStateFilesIfDue();
         savedClockHistory.saveIfDue();
         timings.handleTick(isReportDue);
-        if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves()) {
+        boolean hasRunningMoves = hasRunningMoves();
+        if (hasRunningMoves && !Boolean.getBoolean("x.lazymove")) {
+            expediteThirdCopy();
+        }
+        if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves) {
             ticks.recordActivity();
+        }
+    }
+
+    /** A move or a switchover should not wait for a batch of the third copy, or for a stall of one follower. */
+    private void expediteThirdCopy() {
+        if (roles.getRole() instanceof Primary primary) {
+            primary.expediteThirdCopy(THIRD_COPY_EXPEDITION_NANOS);
         }
     }
 

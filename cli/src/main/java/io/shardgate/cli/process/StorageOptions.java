@@ -33,8 +33,8 @@ public final class StorageOptions {
             names = "--third-copy-interval",
             paramLabel = "DURATION",
             description =
-                    "Send the log to the second follower in batches at this interval, to save CPU time. Default: 0s.")
-    Duration thirdCopyInterval = Duration.ZERO;
+                    "Send the log to the second follower in batches at this interval, to save CPU time; 0s sends it at once. Default: 20ms.")
+    Duration thirdCopyInterval = Duration.ofMillis(20);
 
     public StorageProcessSettings createSettings(
             ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions) {

@@ -46,7 +46,6 @@ final class ReadPlacement {
     private static final int MAX_NEAR_EXCESS_READ_COUNT = 16;
 
     private final RouterSettings settings;
-    private final Environment environment;
     private final RandomGenerator random;
 
     /** The token reads, of all groups, that a lagging follower had not reached since the last sample. */
@@ -54,7 +53,6 @@ final class ReadPlacement {
 
     ReadPlacement(RouterSettings settings, Environment environment) {
         this.settings = settings;
-        this.environment = environment;
         this.random = environment.getRandom();
     }
 
@@ -151,7 +149,7 @@ final class ReadPlacement {
         return true;
     }
 
-    /** Avoids an ejected follower unless the other one is nearly saturated, and prefers the nearer one while it has spare capacity. */
+    /** Avoids an ejected follower unless the other one is nearly saturated, and prefers the nearer one, or else the first, while it has spare capacity. */
     private Node selectFollower(Node first, Node second, long nowNanos) {
         boolean isFirstEjected = first.readEjection.isEjected(nowNanos);
         Node prompt = isFirstEjected ? second : first;
@@ -159,10 +157,8 @@ final class ReadPlacement {
                 && prompt.utilizationPercent < MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT) {
             return prompt;
         }
-        if (first.distance == second.distance) {
-            return selectByBatch(first, second);
-        }
-        boolean isFirstNearer = first.distance.compareTo(second.distance) < 0;
+        // Each commit wakes the semi-synchronous follower anyway, whereas the other one gets its log in batches.
+        boolean isFirstNearer = first.distance.compareTo(second.distance) <= 0;
         Node near = isFirstNearer ? first : second;
         Node far = isFirstNearer ? second : first;
         // A queue within the admission limit usually costs less than a round trip to another region.
@@ -170,16 +166,6 @@ final class ReadPlacement {
                 far.distance != Distance.OTHER_REGION && near.readCount > far.readCount + MAX_NEAR_EXCESS_READ_COUNT;
         return !isQueued && drawPreference(near, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT)
                 ? near
-                : selectByLoad(first, second);
-    }
-
-    /** The followers take alternate batches, so that each batch wakes only one of them. */
-    private Node selectByBatch(Node first, Node second) {
-        long batchNumber = environment.getRequestBatchNumber();
-        Node due = batchNumber % 2 == 0 ? first : second;
-        boolean isQueued = due.readCount > Math.min(first.readCount, second.readCount) + MAX_NEAR_EXCESS_READ_COUNT;
-        return batchNumber != 0 && !isQueued && drawPreference(due, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT)
-                ? due
                 : selectByLoad(first, second);
     }
 

@@ -10,11 +10,16 @@ import io.shardgate.storage.runtime.NodeContext;
  * those that hold only a commit index. The commit rule does not depend on it. See journal/third-copy-batching.md.
  */
 final class AppendBatcher {
-    /** With {@link #ACK_TIMEOUT_NANOS}, this bounds the delay that a stall of the semi-synchronous follower adds to a commit. */
+    /** With the timeout of an acknowledgement, this bounds what a stall of the semi-synchronous follower adds to a commit. */
     static final long CHECK_INTERVAL_NANOS = 3 * MILLISECOND;
 
-    private static final long ACK_TIMEOUT_NANOS = 2 * MILLISECOND;
+    /** An acknowledgement is late once it takes this much longer than those of the other follower usually do. */
+    private static final long ACK_TOLERANCE_NANOS = MILLISECOND;
+
     private static final long SUSPENSION_NANOS = 5 * MILLISECOND;
+
+    /** A larger append saves almost nothing more, and prolongs the commit that a stall of the other follower delays. */
+    private static final int MAX_DELAYED_ENTRY_COUNT = Integer.getInteger("x.entries", 64);
 
     private final NodeContext context;
     private final ReplicatedLog log;
@@ -38,7 +43,14 @@ final class AppendBatcher {
 
     /** Delays no append for {@link #SUSPENSION_NANOS}. */
     void suspendBatching() {
-        suspensionEndNanos = context.getNanoTime() + SUSPENSION_NANOS;
+        suspendBatching(SUSPENSION_NANOS);
+    }
+
+    void suspendBatching(long durationNanos) {
+        long endNanos = context.getNanoTime() + durationNanos;
+        if (endNanos - suspensionEndNanos > 0) {
+            suspensionEndNanos = endNanos;
+        }
     }
 
     /**
@@ -49,21 +61,24 @@ final class AppendBatcher {
      */
     boolean flushLinks(long probeWaitNanos) {
         FollowerLink syncLink = roles.getSyncLink();
-        boolean isCommitIndexDelayed = flushOrDelay(syncLink, syncLink.hasUnsentEntryOrProbe());
+        FollowerLink asyncLink = roles.getAsyncLink();
+        boolean isCommitIndexUrgent = syncLink.hasUnsentEntryOrProbe() || syncLink.hasReadersOfNewCommits();
+        boolean isCommitIndexDelayed = flushOrDelay(syncLink, isCommitIndexUrgent ? 0 : CHECK_INTERVAL_NANOS);
         // The other follower cannot speed up a commit that still waits for the primary's own sync.
         long ackWaitNanos = syncLink.getDurableIndex() < log.getDurableIndex() ? syncLink.getLagNanos() : 0;
-        if (Math.max(ackWaitNanos, probeWaitNanos) >= ACK_TIMEOUT_NANOS
+        if (Math.max(ackWaitNanos, probeWaitNanos) >= asyncLink.getTypicalAckNanos() + ACK_TOLERANCE_NANOS
                 || !syncLink.hasTailSpace()
                 || !syncLink.isVerified()
                 || !commitSet.isCounted(syncLink)) {
             suspendBatching();
         }
-        return flushOrDelay(roles.getAsyncLink(), false) || isCommitIndexDelayed;
+        boolean isAppendFull = log.getSubmittedIndex() - asyncLink.getUnsentIndex() >= MAX_DELAYED_ENTRY_COUNT;
+        return flushOrDelay(asyncLink, isAppendFull ? 0 : intervalNanos) || isCommitIndexDelayed;
     }
 
-    /** Returns whether the append was delayed. */
-    private boolean flushOrDelay(FollowerLink link, boolean isUrgent) {
-        if (!isUrgent && context.getNanoTime() - suspensionEndNanos >= 0 && link.canDelayAppend(intervalNanos)) {
+    /** Returns whether the append was delayed. It is due {@code maxDelayNanos} after the previous one. */
+    private boolean flushOrDelay(FollowerLink link, long maxDelayNanos) {
+        if (context.getNanoTime() - suspensionEndNanos >= 0 && link.canDelayAppend(maxDelayNanos)) {
             return true;
         }
         link.flushEntries();

@@ -40,6 +40,11 @@ final class FollowerLink {
     private static final long SILENCE_NANOS = 700 * MILLISECOND;
     private static final long SNAPSHOT_TIMEOUT_NANOS = 10 * SECOND;
 
+    /** A request costs two messages and delays its reads, whereas an unrequested commit index costs one message. */
+    private static final int COMMIT_REQUEST_WEIGHT = Integer.getInteger("x.weight", 4);
+
+    private static final int MAX_COMMIT_DEMAND = 32;
+
     private final NodeContext context;
     private final MemberData data;
     private final ReplicatedLog log;
@@ -71,6 +76,9 @@ final class FollowerLink {
     private long pendingProbeId;
     private long confirmedProbeId;
     private long pendingReadBatchId;
+
+    /** Rises with each request for an unsent commit index, and falls by 1 with each batch. */
+    private int commitDemand;
 
     FollowerLink(NodeContext context, MemberData data, Primary primary, int position, Member member) {
         this.context = context;
@@ -168,6 +176,16 @@ final class FollowerLink {
         return window.getLastLagNanos();
     }
 
+    /** Returns the usual time from an append to its acknowledgement. */
+    long getTypicalAckNanos() {
+        return window.getTypicalLagNanos();
+    }
+
+    /** Returns whether the follower's reads often have to ask for a commit index that it has not been sent. */
+    boolean hasReadersOfNewCommits() {
+        return commitDemand > MAX_COMMIT_DEMAND / 2;
+    }
+
     boolean hasUnsentEntryOrProbe() {
         return nextIndex <= log.getSubmittedIndex() || pendingProbeId != 0;
     }
@@ -196,6 +214,7 @@ final class FollowerLink {
             handleAck(ack);
         } else if (message instanceof ReadIndexRequest request && session != null && request.sessionId() == sessionId) {
             pendingReadBatchId = Math.max(pendingReadBatchId, request.batchId());
+            commitDemand = Math.min(MAX_COMMIT_DEMAND, commitDemand + (hasNewCommit() ? COMMIT_REQUEST_WEIGHT : 0));
         } else if (message instanceof FollowRequest request && request.incarnation() == member.incarnation()) {
             startSession(request);
 
@@ -411,6 +430,7 @@ final class FollowerLink {
     private void recordSentEntries(List<LogEntry> entries) {
 
         nextIndex += entries.size();
+        commitDemand = Math.max(0, commitDemand - 1);
         // A batch that ends before the log does was submitted earlier, at an unknown time.
         long submittedNanos = nextIndex > log.getSubmittedIndex() ? sentNanos : window.getBehindSinceNanos();
         window.recordBatch(entries, nextIndex - 1, submittedNanos);

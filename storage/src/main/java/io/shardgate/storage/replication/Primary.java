@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The primary of one term. It appends entries, submits them to its disk and to both followers as one batch, and commits
  * those that are durable on itself and on either follower of its {@link CommitSet}.
- * While a batch is uncommitted the next one
- * accumulates, so one message and one sync per member serve all of its writes and carry the previous commit index.
+ * {@link CommitPipeline} decides when a batch leaves, and {@link AppendBatcher} when each follower gets it.
  */
 public final class Primary implements Role {
 
@@ -41,8 +40,6 @@ public final class Primary implements Role {
     private static final long SUSPENSION_NANOS = 250 * MILLISECOND;
     /** Reads wait this long for the term's first commit, after which every shard can answer them. */
     private static final long FIRST_COMMIT_WAIT_NANOS = 1_000 * MILLISECOND;
-
-    private static final long FULL_BATCH_BYTES = 256 << 10;
 
     private final NodeContext context;
 
@@ -67,6 +64,7 @@ public final class Primary implements Role {
     private final CommitSet commitSet;
     private final FollowerRoles followerRoles;
     private final AppendBatcher appendBatcher;
+    private final CommitPipeline pipeline;
 
     /** The index of the term's first entry. */
     private long termBeginIndex = Long.MAX_VALUE;
@@ -75,7 +73,6 @@ public final class Primary implements Role {
     private @Nullable InheritedEntries inheritedEntries;
 
     private long uncommittedBytes;
-    private long unsubmittedBytes;
     private long accountedIndex;
     private boolean isFlushUrgent;
     private boolean isSubmissionSuspended;
@@ -122,6 +119,7 @@ public final class Primary implements Role {
         this.secondLink = links.get(1);
         this.followerRoles = new FollowerRoles(context, data.member(), commitSet, firstLink, secondLink);
         this.appendBatcher = new AppendBatcher(context, log, commitSet, followerRoles);
+        this.pipeline = new CommitPipeline(log);
         contactNanos = context.getNanoTime();
         commitProgressNanos = contactNanos;
     }
@@ -260,7 +258,7 @@ public final class Primary implements Role {
             commitProgressNanos = context.getNanoTime();
         }
         uncommittedBytes += payload.length;
-        unsubmittedBytes += payload.length;
+        pipeline.recordEntry(payload.length);
         flushTask.deferRun();
         return log.appendEntry(new LogEntry(term, payload));
     }
@@ -308,10 +306,16 @@ public final class Primary implements Role {
         }
     }
 
-    /** Submits the next batch without waiting for the commit of the previous one. */
+    /** Submits the next batch without waiting for the previous one, and sends it to both followers. */
     public void expediteFlush() {
         isFlushUrgent = true;
         appendBatcher.suspendBatching();
+        flushTask.deferRun();
+    }
+
+    /** Sends every batch to both followers at once, for {@code durationNanos}. */
+    public void expediteThirdCopy(long durationNanos) {
+        appendBatcher.suspendBatching(durationNanos);
         flushTask.deferRun();
     }
 
@@ -353,7 +357,7 @@ public final class Primary implements Role {
 
     @Override
     public void handleDurable() {
-        if (unsubmittedBytes >= FULL_BATCH_BYTES) {
+        if (log.getSubmittedIndex() < log.getLastIndex()) {
             flushTask.deferRun();
         }
         advanceCommit();
@@ -412,14 +416,10 @@ public final class Primary implements Role {
     }
 
     private void flushBatch() {
-        boolean isPreviousCommitted = state.getCommitIndex() >= log.getSubmittedIndex();
-        // A queue of batches of this size would limit the log to one of them per sync, however slow the syncs are.
-        boolean isBatchFull = unsubmittedBytes >= FULL_BATCH_BYTES && !log.isWriting();
         if (log.getSubmittedIndex() < log.getLastIndex()
                 && !isSubmissionSuspended
-                && (isPreviousCommitted || isFlushUrgent || isBatchFull)) {
-            log.submitBatch();
-            unsubmittedBytes = 0;
+                && (isFlushUrgent || pipeline.isBatchDue(state.getCommitIndex()))) {
+            pipeline.submitBatch();
             commitLatency.recordSubmission(log.getLastIndex(), context.getNanoTime());
             scheduleLagCheck();
         }
@@ -439,7 +439,7 @@ public final class Primary implements Role {
             secondLink.flushEntries();
             return;
         }
-        if (uncommittedBytes >= FULL_BATCH_BYTES) {
+        if (uncommittedBytes >= CommitPipeline.FULL_BATCH_BYTES) {
             appendBatcher.suspendBatching();
         }
         if (appendBatcher.flushLinks(

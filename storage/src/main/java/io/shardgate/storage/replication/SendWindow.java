@@ -7,12 +7,15 @@ import java.util.List;
 
 /** The batches that one follower has been sent and has not acknowledged, and the lag that results from them. */
 final class SendWindow {
+    private static final long MAX_RISE_NANOS = 100_000;
+
     private record SentBatch(long lastIndex, long byteCount, long submittedNanos) {}
 
     private final ArrayDeque<SentBatch> batches = new ArrayDeque<>();
     private long byteCount;
     private long behindSinceNanos;
     private long lastLagNanos;
+    private long typicalLagNanos;
 
     SendWindow(long nowNanos) {
         this.behindSinceNanos = nowNanos;
@@ -32,6 +35,11 @@ final class SendWindow {
         return lastLagNanos;
     }
 
+    /** Falls quickly and rises slowly, so neither a stall nor a catch-up changes it much. */
+    long getTypicalLagNanos() {
+        return typicalLagNanos;
+    }
+
     void recordBatch(List<LogEntry> entries, long lastIndex, long submittedNanos) {
         long batchBytes = 0;
         for (LogEntry entry : entries) {
@@ -49,6 +57,8 @@ final class SendWindow {
             SentBatch batch = batches.remove();
             byteCount -= batch.byteCount();
             lastLagNanos = nowNanos - batch.submittedNanos();
+            long changeNanos = lastLagNanos - typicalLagNanos;
+            typicalLagNanos += changeNanos < 0 ? changeNanos / 2 : Math.min(changeNanos / 8, MAX_RISE_NANOS);
             behindSinceNanos = (batches.isEmpty() ? batch : batches.element()).submittedNanos();
         }
     }
