@@ -44,7 +44,7 @@ class NearReadTest {
     @Test
     void sendsNoReadToAPrimaryThatIsOnlyAZoneNearer() {
         setLocations(OWN_ZONE, OTHER_ZONE, OTHER_ZONE);
-        assertThat(runReads("a0", 0)).containsOnlyKeys("a1", "a2");
+        assertThat(runReads("a1", 60)).containsOnlyKeys("a1", "a2");
     }
 
     @Test
@@ -72,14 +72,14 @@ class NearReadTest {
             fixture.submitCommand("GET b");
             assertThat(fixture.takeOnlyRequest().address()).isEqualTo("a0");
         }
-        assertThat(runReads("a0", 0)).containsOnlyKeys("a1", "a2");
+        assertThat(runReads("a1", 60)).containsOnlyKeys("a1", "a2");
     }
 
     @Test
     void doesNotPreferAPrimaryInAnotherRegion() {
         preferPrimaryReads();
         setLocations(OTHER_REGION, OTHER_ZONE, OTHER_ZONE);
-        assertThat(runReads("a0", 0)).containsOnlyKeys("a1", "a2");
+        assertThat(runReads("a1", 60)).containsOnlyKeys("a1", "a2");
     }
 
     private void preferPrimaryReads() {

@@ -21,12 +21,16 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ReadPlacementTest {
-    private static final RoutingHints LAG_HINTS = new RoutingHints(1, 0, 500, true, 0, -1);
+    /** From this utilization, the followers share the reads. */
+    private static final int BUSY_PERCENT = 60;
+
+    private static final RoutingHints LAG_HINTS = new RoutingHints(1, 0, 500, true, BUSY_PERCENT, -1);
+    private static final RoutingHints BUSY_HINTS = new RoutingHints(1, 0, 0, false, BUSY_PERCENT, -1);
 
     private RouterFixture fixture = new RouterFixture();
 
     @Test
-    void spreadsTokenReadsAndFreshReadsOverBothFollowers() {
+    void spreadsTokenReadsAndFreshReadsOverBothBusyFollowers() {
         for (long tokenSequence : new long[] {-1, 5}) {
             Map<String, Integer> readCounts = runReads(400, tokenSequence, Map.of());
             assertThat(readCounts).containsOnlyKeys("a1", "a2");
@@ -35,24 +39,22 @@ class ReadPlacementTest {
     }
 
     @Test
-    void sendsEachBatchToOneFollowerUnlessThatIsBusy() {
-        fixture.environment.setRequestBatchNumber(7);
-        assertThat(runReads(50, 5, Map.of())).containsOnlyKeys("a2");
-        fixture.environment.setRequestBatchNumber(8);
-        assertThat(runReads(50, 5, Map.of())).containsOnlyKeys("a1");
-        var readCounts = runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 95, -1)));
-        assertThat(readCounts.get("a1")).isBetween(10, 100);
+    void concentratesReadsOnTheSyncFollowerUntilThatIsBusy() {
+        assertThat(runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 30, -1))))
+                .containsOnlyKeys("a1");
+        var readCounts = runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 45, -1)));
+        assertThat(readCounts.get("a2")).isBetween(50, 130);
     }
 
     @Test
     void prefersTheLessUtilizedFollower() {
-        var readCounts = runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 95, -1)));
+        var readCounts = runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 95, -1), "a2", HINTS));
         assertThat(readCounts.get("a1")).isBetween(10, 100);
     }
 
     @Test
     void sendsLaggingFollowerOnlyReadsThatItHasReached() {
-        var hints = Map.of("a1", LAG_HINTS, "a2", new RoutingHints(1, 0, 100, false, 0, -1));
+        var hints = Map.of("a1", LAG_HINTS, "a2", new RoutingHints(1, 0, 100, false, BUSY_PERCENT, -1));
         runReads(20, 50, hints);
         assertThat(runReads(100, 100, hints)).containsOnlyKeys("a1", "a2");
         assertThat(runReads(100, 101, hints).getOrDefault("a2", 0)).isLessThanOrEqualTo(1);
@@ -62,7 +64,7 @@ class ReadPlacementTest {
 
     @Test
     void samplesLaggingFollowerWithLessThanOnePercentOfInfrequentReads() {
-        var hints = Map.of("a1", LAG_HINTS, "a2", new RoutingHints(1, 0, 100, false, 0, -1));
+        var hints = Map.of("a1", LAG_HINTS, "a2", new RoutingHints(1, 0, 100, false, BUSY_PERCENT, -1));
         runReads(20, 50, hints);
         int sampleCount = 0;
         for (int i = 0; i < 1_000; i++) {
@@ -155,7 +157,7 @@ class ReadPlacementTest {
             if (request.address().equals(address)) {
                 return request;
             }
-            fixture.sendReply(request, "_\r\n", 5);
+            fixture.sendReply(request, "_\r\n", 5, false, BUSY_HINTS);
         }
         throw new AssertionError("no read was sent to address=" + address);
     }
@@ -167,7 +169,7 @@ class ReadPlacementTest {
             fixture.submitCommand("GET b", tokenSequence, null);
             var request = fixture.takeOnlyRequest();
             readCounts.merge(request.address(), 1, Integer::sum);
-            fixture.sendReply(request, "_\r\n", 5, false, hintsByAddress.getOrDefault(request.address(), HINTS));
+            fixture.sendReply(request, "_\r\n", 5, false, hintsByAddress.getOrDefault(request.address(), BUSY_HINTS));
         }
         return readCounts;
     }

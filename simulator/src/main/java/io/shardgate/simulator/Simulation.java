@@ -129,6 +129,8 @@ public final class Simulation {
         if (features.hasThirdCopyBatching()) {
             long intervalNanos = random.nextLogUniform(1, 30) * 1_000_000;
             cluster.listStorageHosts().forEach(host -> host.setThirdCopyIntervalNanos(intervalNanos));
+        }
+        if (random.nextBoolean(0.14)) {
             cluster.getRouters().getFirst().preferPrimaryReads();
         }
     }

@@ -33,6 +33,7 @@ final class ReadPlacement {
     private static final int PREFERENCE_RANGE_PERCENT = 30;
 
     private static final int MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT = 80;
+    private static final int MAX_PREFERRED_FOLLOWER_UTILIZATION_PERCENT = 60;
     private static final int MAX_NEAR_PRIMARY_UTILIZATION_PERCENT = 60;
     private static final int MAX_PREFERRED_PRIMARY_UTILIZATION_PERCENT = 70;
 
@@ -164,9 +165,10 @@ final class ReadPlacement {
         // A queue within the admission limit usually costs less than a round trip to another region.
         boolean isQueued =
                 far.distance != Distance.OTHER_REGION && near.readCount > far.readCount + MAX_NEAR_EXCESS_READ_COUNT;
-        return !isQueued && drawPreference(near, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT)
-                ? near
-                : selectByLoad(first, second);
+        int maxUtilizationPercent = first.distance == second.distance
+                ? MAX_PREFERRED_FOLLOWER_UTILIZATION_PERCENT
+                : MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT;
+        return !isQueued && drawPreference(near, maxUtilizationPercent) ? near : selectByLoad(first, second);
     }
 
     /** A primary takes a follower's read only while it has spare capacity, and by default only to save a round trip to another region. */
