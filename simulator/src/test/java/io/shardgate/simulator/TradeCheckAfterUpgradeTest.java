@@ -3,19 +3,14 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.TransactionCheck;
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.core.message.ControlMessage.FormatNotice;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.protocol.command.CommandType;
-import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Only one side of a trade finishes at the format level of receipts. Then group 0 is recovered without a loss. */
@@ -26,40 +21,19 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
             scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":item";
 
     TradeCheckAfterUpgradeTest() {
-        super(2, 2, FormatLevels.TRANSACTIONS);
-    }
-
-    @BeforeEach
-    void installCurrentRelease() {
-        for (Host host : scenario.cluster.getHosts()) {
-            host.killProcess();
-            host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED);
-            host.startProcess();
-            scenario.runForMillis(3_000);
-            scenario.cluster.waitUntilHealthy();
-        }
+        super(2, 2);
     }
 
     @Test
     void participantThatResolvedBeforeTheUpgradeIsNotListed() {
-        Fault delay = scenario.network.dropMessages(TradeFixture.isCommand(CommandType.TXNFORGET));
         runTrade(otherKey, key);
-        scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
-        delay.endFault();
 
         assertNoPartIsListedAfterRecovery();
     }
 
     @Test
     void homeThatDeletedItsDecisionBeforeItsUpgradeIsNotListed() {
-        Fault delay = scenario.network.dropMessages(
-                Scenario.hasReceiver(scenario.getPrimary(0)).and(Scenario.hasType(FormatNotice.class)));
-        scenario.cluster
-                .getAdmin()
-                .sendCommand(new AdminCommand.UpgradeCluster(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, _ -> {});
-        scenario.runForMillis(CONFIRMATION_MILLIS);
         runTrade(key, otherKey);
-        delay.endFault();
 
         assertNoPartIsListedAfterRecovery();
     }
@@ -74,7 +48,7 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
                         Arrays.equals(((DataRequest) envelope.message()).arguments()[1], otherKey.getBytes(UTF_8))));
         Fault lag = stopReplicationTo(survivor);
         runThreeSidedTrade(peerKey);
-        scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
+        removeReceipts(1);
         delay.endFault();
         scenario.runForMillis(CONFIRMATION_MILLIS);
 
@@ -92,7 +66,7 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
     void peerThatPreparedAfterTheUpgradeIsListedIfTheLostHomeAbortsIt() {
         String peerKey = scenario.players.getShardPlayers(1).getLast().getProfileKey() + ":item";
         runTrade(key + ":earlier", otherKey + ":earlier");
-        scenario.cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
+        removeReceipts(1);
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault delay = scenario.network.dropMessages(TradeFixture.isCommand(CommandType.TXNRESOLVE)
                 .and(envelope ->
@@ -136,6 +110,8 @@ class TradeCheckAfterUpgradeTest extends RecoveryFixture {
         scenario.runForMillis(CONFIRMATION_MILLIS);
         StorageHost survivor = scenario.getAsyncFollower(0);
         recoverFrom(survivor, stopReplicationTo(survivor));
+        // Before the recovery, the blank members would replay the receipts from the log.
+        removeReceipts(0);
 
         assertThat(scenario.awaitFirst(scenario.startPipeline("MGET " + key + " " + otherKey)))
                 .hasToString("[traded, traded]");

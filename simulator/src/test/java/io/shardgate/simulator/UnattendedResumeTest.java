@@ -226,6 +226,8 @@ class UnattendedResumeTest {
         follower.startProcess();
         scenario.runForMillis(5_000);
         assertThat(scenario.runCommand("SET", "key", "value")).hasToString("OK");
+        scenario.runUntil(
+                () -> follower.getImage().getLastLogIndex() == spare.getImage().getLastLogIndex());
         scenario.cluster.getHosts().forEach(Host::cutPower);
         otherFollower.replaceImage(new DiskImage());
         scenario.cluster.getMetadata().restoreContents(oldMetadata);
