@@ -55,7 +55,7 @@ class ReadPlacementTest {
     @Test
     void sendsLaggingFollowerOnlyReadsThatItHasReached() {
         var hints = Map.of("a1", LAG_HINTS, "a2", new RoutingHints(1, 0, 100, false, BUSY_PERCENT, -1));
-        runReads(20, 50, hints);
+        runReads(200, 50, hints);
         assertThat(runReads(100, 100, hints)).containsOnlyKeys("a1", "a2");
         assertThat(runReads(100, 101, hints).getOrDefault("a2", 0)).isLessThanOrEqualTo(1);
         assertThat(runReads(100, -1, hints)).containsOnlyKeys("a1");

@@ -418,7 +418,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         savedClockHistory.saveIfDue();
         timings.handleTick(isReportDue);
         boolean hasRunningMoves = hasRunningMoves();
-        if (hasRunningMoves && !Boolean.getBoolean("x.lazymove")) {
+        if (hasRunningMoves) {
             expediteThirdCopy();
         }
         if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves) {

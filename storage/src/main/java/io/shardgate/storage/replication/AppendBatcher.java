@@ -19,7 +19,7 @@ final class AppendBatcher {
     private static final long SUSPENSION_NANOS = 5 * MILLISECOND;
 
     /** A larger append saves almost nothing more, and prolongs the commit that a stall of the other follower delays. */
-    private static final int MAX_DELAYED_ENTRY_COUNT = Integer.getInteger("x.entries", 64);
+    private static final int MAX_DELAYED_ENTRY_COUNT = 64;
 
     private final NodeContext context;
     private final ReplicatedLog log;

@@ -12,7 +12,7 @@ final class CommitPipeline {
     static final long FULL_BATCH_BYTES = 256 << 10;
 
     /** Without a limit, a disk that is much faster than the network would get one sync and message for each write. */
-    private static final int MAX_UNCOMMITTED_BATCH_COUNT = Integer.getInteger("x.depth", 4);
+    private static final int MAX_UNCOMMITTED_BATCH_COUNT = 4;
 
     private final ReplicatedLog log;
 

@@ -41,7 +41,7 @@ final class FollowerLink {
     private static final long SNAPSHOT_TIMEOUT_NANOS = 10 * SECOND;
 
     /** A request costs two messages and delays its reads, whereas an unrequested commit index costs one message. */
-    private static final int COMMIT_REQUEST_WEIGHT = Integer.getInteger("x.weight", 4);
+    private static final int COMMIT_REQUEST_WEIGHT = 4;
 
     private static final int MAX_COMMIT_DEMAND = 32;
 
@@ -270,16 +270,11 @@ final class FollowerLink {
                 readFromDisk();
             }
         }
+        if (pendingReadBatchId != 0 && primary.isServing()) {
+            answerReadIndexRequest(session);
+        }
         if ((hasNewCommit() || hasNewRoles() || pendingProbeId != 0) && !isDisconnected && peer.isWritable()) {
             sendAppend(List.of());
-        }
-        if (pendingReadBatchId != 0 && primary.isServing()) {
-            peer.sendMessage(
-                    primary.isCounted(this)
-                            ? new ReadIndexReply(
-                                    session.term(), session.sessionId(), pendingReadBatchId, getCommitIndex())
-                            : new ReadIndexRefusal(session.term(), session.sessionId(), pendingReadBatchId));
-            pendingReadBatchId = 0;
         }
     }
 
@@ -294,6 +289,18 @@ final class FollowerLink {
         confirmedProbeId = 0;
         isVerified = false;
         window.clearBatches();
+    }
+
+    /** The reply tells the commit index, so that needs no append. */
+    private void answerReadIndexRequest(FollowReply current) {
+        if (primary.isCounted(this)) {
+            peer.sendMessage(
+                    new ReadIndexReply(current.term(), current.sessionId(), pendingReadBatchId, getCommitIndex()));
+            sentCommitIndex = Math.min(getCommitIndex(), nextIndex - 1);
+        } else {
+            peer.sendMessage(new ReadIndexRefusal(current.term(), current.sessionId(), pendingReadBatchId));
+        }
+        pendingReadBatchId = 0;
     }
 
     private boolean hasNewCommit() {
