@@ -63,3 +63,44 @@ The fuzz test passed 15,000 damaged images (`-Dshardgate.fuzzSeed=77 -Dshardgate
 
 Damage that leaves no record of a later batch is indistinguishable from a torn tail. It is an old disk, which the
 protocol already tolerates: every restart leaves a member unverified.
+
+## One write for each sync
+
+[The block copies](bugs/log-on-weak-devices.md) made each sync two serial writes and a flush: 434 µs and 155 µs of CPU time in a C loop on a busy machine, against 275
+and 96 for one write.
+
+| Option | Verdict |
+|---|---|
+| Start each batch on a new block | Not built. At the brief's load a batch has about 700 bytes, so the log and its zero-filling would grow six times, and a dead follower's pinned log would last a sixth as long. A truncated copy would go unnoticed. |
+| Move the partial block between two positions in the segment | Not built. Records would change their offsets under readers, and each full block wastes up to another. |
+| A ring of batches in front of segments that are written lazily | Not built. It is the chosen design with more slots, and damage to a ring could hide more than one batch. |
+| Alternate between the copy and the segment | Chosen |
+
+The rule was already that a block is rewritten only while it has a durable copy. A copy that also holds the new batch makes that batch durable by itself, and
+protects the next write, which brings both batches to the segment. Segments keep their format and density, and recovery already restored copies. As before, only the last batch
+can be mistaken for a torn one.
+
+Every other batch is written twice, so those above 32 KiB keep the second write of one block. A batch above 128 KiB that directly follows a small one needs
+a second sync in half of the cases, and so does a change of segment.
+
+| One group on a 32-core machine; two alternating runs | Two writes | One write |
+|---|---|---|
+| 6,400 operations/s: CPU time of a log thread, µs per operation | 19, 17 | 15, 13 |
+| Write p50 through routers, ms | 2.27, 2.10 | 1.98, 1.98 |
+| 8,000 writes/s: write p50, ms | 1.84, and 4.55 on a busy host | 1.50, 1.65 |
+
+`TornBlockTest` gives each unsynced block its old, its new or random bytes, in appends and in recoveries. It showed that a start must sync the copies before it restores
+one, and one older weakness that remains: without `O_DIRECT`, a start rewrites its whole last segment, so a power loss during that start can damage synced blocks on such a device.
+
+## io_uring and `O_DSYNC`
+
+A C program with an epoll loop made one durable write of 4 KiB every 0.7 ms; three alternating runs of 1,500 on an idle 32-core machine.
+
+| µs | p50 | p99 | The loop's submission | CPU time of the process | Of kernel workers |
+|---|---|---|---|---|---|
+| Log thread, `fdatasync` | 217, 230, 191 | 373, 412, 360 | 3 | 111, 114, 97 | 23, 24, 21 |
+| Log thread, `O_DSYNC` | 230, 225, 213 | 418, 376, 376 | 3 | 109, 108, 97 | 22, 22, 21 |
+| io_uring on the loop, `O_DSYNC` | 209, 199, 212 | 358, 317, 367 | 30, 25, 27 | 73, 65, 70 | 68, 72, 69 |
+
+io_uring removes no hand-off: a kernel worker takes the log thread's part, because the flush after a direct write needs a thread. The total CPU time and the latency are equal, and the loop's own
+share doubles, so it was not built. It would only move CPU time out of the process's account. Both may win on a device with FUA, which this one lacks.
