@@ -27,6 +27,8 @@ class SimulationTest {
             "restore.clusterCreated",
             "restore.archiveRestored",
             "balancer.started",
+            "shardgate_pipelined_batches_total",
+            "shardgate_late_acks_total",
             "admin.UpgradeCluster.Done");
 
     /** The rarest of these occurs in about 1% of the seeds, so the first ones can miss it. */

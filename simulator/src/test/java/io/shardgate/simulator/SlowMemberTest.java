@@ -90,6 +90,21 @@ class SlowMemberTest {
     }
 
     @Test
+    void primaryWhoseOwnDiskTrafficSlowsItsLogStaysUntilThatEnds() {
+        StorageHost primary = scenario.getPrimary(0);
+        injectSlowness(primary, Slowness.LOG);
+        for (int step = 0; step < 100; step++) {
+            primary.getProcess().addDiskBytes(8 << 20);
+            runCommands(WRITE, 100);
+        }
+        assertThat(getTerm()).isEqualTo(1);
+
+        runCommands(WRITE, 5_000);
+
+        assertThat(getTerm()).isEqualTo(2);
+    }
+
+    @Test
     void oneSlowRouterCausesNoSwitchover() {
         StorageHost primary = scenario.getPrimary(0);
         scenario.network.delayLinks(

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
@@ -16,6 +17,7 @@ import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.TimingSettings;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ThirdCopyBatchingTest {
@@ -29,6 +31,7 @@ class ThirdCopyBatchingTest {
     private StorageHost primary;
     private StorageHost syncFollower;
     private StorageHost asyncFollower;
+    private long lastSequence;
 
     ThirdCopyBatchingTest() {
         createCluster(TimingSettings.DEFAULT);
@@ -78,6 +81,37 @@ class ThirdCopyBatchingTest {
         assertThat(measureReplyNanos(scenario.probeFreshRead(asyncFollower))).isLessThan(usualNanos);
     }
 
+    @Test
+    void batchingContinuesOnANetworkWithALongRoundTrip() {
+        createCluster(SHORT_TASKS);
+        scenario.network.delayLinks((sender, _) -> sender.equals(syncFollower) || sender.equals(asyncFollower), 3 * MILLISECOND);
+        countMessagesOfWrites(hasType(Append.class), () -> {});
+
+        assertThat(countMessagesOfWrites(hasType(Append.class).and(hasReceiver(asyncFollower)), () -> {}))
+                .isLessThan(30);
+    }
+
+    @Test
+    void commitIndexHasItsOwnAppendOnlyForClientsThatReadTheirWritesAtOnce() {
+        createCluster(SHORT_TASKS);
+        assertThat(countMessagesOfWrites(hasType(Append.class).and(hasReceiver(syncFollower)), () -> {}))
+                .isLessThan(115);
+
+        int requestCount = countMessagesOfWrites(
+                hasType(ReadIndexRequest.class), () -> measureReplyNanos(scenario.probeRead(syncFollower, lastSequence)));
+        assertThat(requestCount).isLessThan(45);
+    }
+
+    /** Returns how many messages match during 100 writes, each of which {@code followUp} follows. */
+    private int countMessagesOfWrites(Predicate<Envelope> filter, Runnable followUp) {
+        List<Envelope> messages = scenario.recordMessages(filter);
+        for (int index = 0; index < 100; index++) {
+            measureWriteNanos();
+            followUp.run();
+        }
+        return messages.size();
+    }
+
     private void createCluster(TimingSettings timing) {
         scenario = new Scenario(
                 1,
@@ -113,6 +147,7 @@ class ThirdCopyBatchingTest {
     private long measureReplyNanos(List<Message> answers) {
         long startNanos = scenario.context.scheduler().getNowNanos();
         assertThat(scenario.awaitFirst(answers)).isInstanceOf(DataReply.class);
+        lastSequence = ((DataReply) answers.getFirst()).sequence();
         return scenario.context.scheduler().getNowNanos() - startNanos;
     }
 }

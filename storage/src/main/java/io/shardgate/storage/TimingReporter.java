@@ -32,6 +32,7 @@ final class TimingReporter {
     private final NodeContext context;
     private final MemberData data;
     private final CoordinatorLink coordinator;
+    private final HostMeter hostMeter;
     private final PeakDuration readLaneWait = new PeakDuration();
     private final PeakDuration applyLaneWait = new PeakDuration();
     private final Map<Member, PeerPinger> pingersByMember = new LinkedHashMap<>();
@@ -83,6 +84,7 @@ final class TimingReporter {
         this.context = context;
         this.data = data;
         this.coordinator = coordinator;
+        this.hostMeter = new HostMeter(context.environment());
         this.activeUntilNanos = context.getNanoTime();
         this.lastTailSpaceNanos = activeUntilNanos;
     }
@@ -110,23 +112,25 @@ final class TimingReporter {
         } else if (!isReportDue) {
             return;
         }
-        long laneWaitMicros =
-                Math.max(probeLane(WorkerLane.READ, readLaneWait), probeLane(WorkerLane.APPLY, applyLaneWait));
+        long laneWaitMicros = Math.max(
+                probeLane(WorkerLane.READ, readLaneWait, hostMeter::takeSample),
+                probeLane(WorkerLane.APPLY, applyLaneWait, () -> {}));
         coordinator.sendMessage(new TimingReport(
                 data.log().getSyncDuration().takePeakMicros(nowNanos),
                 // Behind a full tail, writes wait for the stores without reaching a lane or the log.
                 Math.max(laneWaitMicros, TimeUnit.NANOSECONDS.toMicros(nowNanos - lastTailSpaceNanos)),
                 (int) (100 * context.environment().getUtilization()),
-                (int) (100 * context.environment().measureLostCpuFraction()),
-                pingPeers()));
+                hostMeter.getLostCpuPercent(),
+                pingPeers(),
+                hostMeter.getDiskBytesPerSecond()));
     }
 
-    /** Starts a task without effect, unless the last one still waits, and returns the microseconds that that one waited. */
-    private long probeLane(WorkerLane lane, PeakDuration wait) {
+    /** Starts {@code task}, unless the last one still waits, and returns the microseconds that that one waited. */
+    private long probeLane(WorkerLane lane, PeakDuration wait, Runnable task) {
         long waitMicros = wait.takePeakMicros(context.getNanoTime());
         if (!wait.isRunning()) {
             wait.recordStart(context.getNanoTime());
-            context.runBlocking(lane, () -> {}, () -> wait.recordEnd(context.getNanoTime()));
+            context.runBlocking(lane, task, () -> wait.recordEnd(context.getNanoTime()));
         }
         return waitMicros;
     }

@@ -22,9 +22,19 @@ final class LostCpuMeter {
             long hostBusyTicks,
             long hostStolenTicks) {}
 
+    private Path threadStatisticsPath = THREAD_STATISTICS_PATH;
     private Sample previous = new Sample(System.nanoTime(), 0, 0, 0, 0, 0);
 
-    /** Returns that fraction of the time since the last call, for the calling thread, or 0 if the statistics cannot be read. */
+    /** Makes the calling thread the measured one. */
+    void selectCurrentThread() {
+        try {
+            threadStatisticsPath = THREAD_STATISTICS_PATH.toRealPath();
+        } catch (IOException unavailable) {
+            // Each measurement then fails in the same way.
+        }
+    }
+
+    /** Returns that fraction of the time since the last call, or 0 if the statistics cannot be read. */
     double measureLostFraction(double utilization) {
         Sample start = previous;
         Sample end;
@@ -49,8 +59,8 @@ final class LostCpuMeter {
                         utilization - (end.runNanos - start.runNanos) / elapsedNanos));
     }
 
-    private static Sample readSample() throws IOException {
-        String[] thread = readFields(THREAD_STATISTICS_PATH);
+    private Sample readSample() throws IOException {
+        String[] thread = readFields(threadStatisticsPath);
         // The fields are: cpu, user, nice, system, idle, iowait, irq, softirq, steal.
         String[] host = readFields(HOST_STATISTICS_PATH);
         return new Sample(

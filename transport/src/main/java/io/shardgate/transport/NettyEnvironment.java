@@ -124,6 +124,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     public <S extends StateMachine> S startStateMachine(Supplier<S> factory) {
         try {
             return callAsync(() -> {
+                        lostCpuMeter.selectCurrentThread();
                         S created = factory.get();
                         stateMachine = created;
                         created.handleStart();
@@ -407,6 +408,11 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     @Override
     public double measureLostCpuFraction() {
         return lostCpuMeter.measureLostFraction(getUtilization());
+    }
+
+    @Override
+    public long measureDiskBytes() {
+        return DiskTraffic.readProcessBytes();
     }
 
     @Override

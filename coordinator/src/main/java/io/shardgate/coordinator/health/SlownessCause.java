@@ -12,8 +12,12 @@ enum SlownessCause {
     LOG("syncs its log slowly") {
         @Override
         double weighEvidence(Sample subject, Sample first, Sample second) {
-            return compareDurations(
+            // A compaction, a copy or the reads of the role would delay another member's syncs as much.
+            long excessRate = subject.report.diskBytesPerSecond()
+                    - Math.max(first.report.diskBytesPerSecond(), second.report.diskBytesPerSecond());
+            double weight = compareDurations(
                     subject.report.syncMicros(), first.lastSyncMicros, second.lastSyncMicros, MIN_SYNC_EXCESS_MICROS);
+            return excessRate >= MIN_EXCESS_DISK_BYTES_PER_SECOND ? Math.min(weight, NORMAL_WEIGHT) : weight;
         }
     },
     STORES("waits for its table files") {
@@ -56,6 +60,7 @@ enum SlownessCause {
 
     private static final int MIN_RATIO = 3;
     private static final long MIN_SYNC_EXCESS_MICROS = 8_000;
+    private static final long MIN_EXCESS_DISK_BYTES_PER_SECOND = 16 << 20;
     private static final long MIN_WORKER_EXCESS_MICROS = 400_000;
     private static final long MIN_ROUND_TRIP_EXCESS_MICROS = 20_000;
     private static final int MIN_LOST_CPU_PERCENT = 20;

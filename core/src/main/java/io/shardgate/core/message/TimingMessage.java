@@ -78,6 +78,7 @@ public sealed interface TimingMessage extends Message {
      * @param syncMicros a sync of the log, or -1 if there was none
      * @param workerWaitMicros the wait for a thread that reads or writes the stores
      * @param lostCpuPercent the share of time in which the event loop had work but no core
+     * @param diskBytesPerSecond the reads and writes of the process in about the last second, or 0 if unknown
      */
     @Tag(332)
     record TimingReport(
@@ -85,6 +86,7 @@ public sealed interface TimingMessage extends Message {
             @Tag(2) long workerWaitMicros,
             @Tag(3) int utilizationPercent,
             @Tag(4) int lostCpuPercent,
-            @Tag(5) List<MemberLatency> peers)
+            @Tag(5) List<MemberLatency> peers,
+            @Tag(6) long diskBytesPerSecond)
             implements TimingMessage {}
 }

@@ -63,8 +63,15 @@ public interface Environment {
     /** Returns the fraction of recent time, from 0 to 1, in which the state machine's thread was busy. */
     double getUtilization();
 
-    /** Returns the fraction of the time since the last call in which the state machine's thread had work but no core. */
+    /**
+     * Returns the fraction of the time since the last call in which the state machine's thread had work but no core. It blocks, and one worker thread at a time may call it.
+     */
     default double measureLostCpuFraction() {
+        return 0;
+    }
+
+    /** Returns the bytes that the process has read from and written to disks, or 0. It blocks, and any thread may call it. */
+    default long measureDiskBytes() {
         return 0;
     }
 

@@ -150,7 +150,7 @@ final class SyntheticNode implements StateMachine {
                     membership.members().stream()
                             .filter(member -> !member.nodeId().equals(environment.getNodeId()))
                             .map(member -> new MemberLatency(member.nodeId(), 200))
-                            .toList()));
+                            .toList(), 0));
         }
         sendHeartbeat(areShardReportsDue);
         areShardReportsDue = false;

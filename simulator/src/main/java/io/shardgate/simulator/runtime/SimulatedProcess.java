@@ -54,6 +54,7 @@ public final class SimulatedProcess implements Environment {
     private boolean isPaused;
     private double utilization;
     private double lostCpuFraction;
+    private long diskBytes;
 
     SimulatedProcess(Host host) {
         this.host = host;
@@ -259,6 +260,15 @@ public final class SimulatedProcess implements Environment {
     @Override
     public double measureLostCpuFraction() {
         return lostCpuFraction;
+    }
+
+    public void addDiskBytes(long byteCount) {
+        diskBytes += byteCount;
+    }
+
+    @Override
+    public long measureDiskBytes() {
+        return diskBytes;
     }
 
     @Override

@@ -23,6 +23,10 @@ public final class DelayInjector<T> {
         this.releaseTask = new CoalescedTask(context.environment(), this::releaseEvents);
     }
 
+    public long getDelayNanos() {
+        return delayNanos;
+    }
+
     public void setDelayNanos(long newDelayNanos) {
         delayNanos = newDelayNanos;
         releaseEvents();

@@ -341,13 +341,18 @@ public final class ReplicatedLog {
 
     private void runSync(Runnable task, Runnable callback) {
         syncDuration.recordStart(context.getNanoTime());
-        context.runBlocking(
-                WorkerLane.LOG,
-                task,
-                () -> syncDelay.submitEvent(() -> {
-                    syncDuration.recordEnd(context.getNanoTime());
-                    callback.run();
-                }));
+        context.environment()
+                .runBlocking(
+                        WorkerLane.LOG,
+                        () -> {
+                            task.run();
+                            return context.getNanoTime();
+                        },
+                        // The wait for a busy event loop says nothing about the disk.
+                        endNanos -> syncDelay.submitEvent(() -> {
+                            syncDuration.recordEnd(endNanos + syncDelay.getDelayNanos());
+                            callback.run();
+                        }));
     }
 
     private void startAfter(long index, List<TermStart> termStarts) {

@@ -25,14 +25,16 @@ final class AppendBatcher {
     private final ReplicatedLog log;
     private final CommitSet commitSet;
     private final FollowerRoles roles;
+    private final PrimaryMetrics metrics;
     private final long intervalNanos;
     private long suspensionEndNanos;
 
-    AppendBatcher(NodeContext context, ReplicatedLog log, CommitSet commitSet, FollowerRoles roles) {
+    AppendBatcher(NodeContext context, ReplicatedLog log, CommitSet commitSet, FollowerRoles roles, PrimaryMetrics metrics) {
         this.context = context;
         this.log = log;
         this.commitSet = commitSet;
         this.roles = roles;
+        this.metrics = metrics;
         this.intervalNanos = context.settings().thirdCopyIntervalNanos();
         this.suspensionEndNanos = context.getNanoTime();
     }
@@ -66,7 +68,11 @@ final class AppendBatcher {
         boolean isCommitIndexDelayed = flushOrDelay(syncLink, isCommitIndexUrgent ? 0 : CHECK_INTERVAL_NANOS);
         // The other follower cannot speed up a commit that still waits for the primary's own sync.
         long ackWaitNanos = syncLink.getDurableIndex() < log.getDurableIndex() ? syncLink.getLagNanos() : 0;
-        if (Math.max(ackWaitNanos, probeWaitNanos) >= asyncLink.getTypicalAckNanos() + ACK_TOLERANCE_NANOS
+        boolean isAckLate = Math.max(ackWaitNanos, probeWaitNanos) >= asyncLink.getTypicalAckNanos() + ACK_TOLERANCE_NANOS;
+        if (isAckLate && !isSuspended()) {
+            metrics.lateAckCounter().accept(1);
+        }
+        if (isAckLate
                 || !syncLink.hasTailSpace()
                 || !syncLink.isVerified()
                 || !commitSet.isCounted(syncLink)) {
@@ -76,9 +82,13 @@ final class AppendBatcher {
         return flushOrDelay(asyncLink, isAppendFull ? 0 : intervalNanos) || isCommitIndexDelayed;
     }
 
+    private boolean isSuspended() {
+        return context.getNanoTime() - suspensionEndNanos < 0;
+    }
+
     /** Returns whether the append was delayed. It is due {@code maxDelayNanos} after the previous one. */
     private boolean flushOrDelay(FollowerLink link, long maxDelayNanos) {
-        if (context.getNanoTime() - suspensionEndNanos >= 0 && link.canDelayAppend(maxDelayNanos)) {
+        if (!isSuspended() && link.canDelayAppend(maxDelayNanos)) {
             return true;
         }
         link.flushEntries();

@@ -118,7 +118,7 @@ public final class Primary implements Role {
         this.firstLink = links.get(0);
         this.secondLink = links.get(1);
         this.followerRoles = new FollowerRoles(context, data.member(), commitSet, firstLink, secondLink);
-        this.appendBatcher = new AppendBatcher(context, log, commitSet, followerRoles);
+        this.appendBatcher = new AppendBatcher(context, log, commitSet, followerRoles, metrics);
         this.pipeline = new CommitPipeline(log);
         contactNanos = context.getNanoTime();
         commitProgressNanos = contactNanos;
@@ -419,6 +419,9 @@ public final class Primary implements Role {
         if (log.getSubmittedIndex() < log.getLastIndex()
                 && !isSubmissionSuspended
                 && (isFlushUrgent || pipeline.isBatchDue(state.getCommitIndex()))) {
+            if (state.getCommitIndex() < log.getSubmittedIndex()) {
+                metrics.pipelinedBatchCounter().accept(1);
+            }
             pipeline.submitBatch();
             commitLatency.recordSubmission(log.getLastIndex(), context.getNanoTime());
             scheduleLagCheck();
