@@ -93,9 +93,9 @@ class SlowMemberTest {
     void primaryWhoseOwnDiskTrafficSlowsItsLogStaysUntilThatEnds() {
         StorageHost primary = scenario.getPrimary(0);
         injectSlowness(primary, Slowness.LOG);
-        for (int step = 0; step < 100; step++) {
-            primary.getProcess().addDiskBytes(8 << 20);
-            runCommands(WRITE, 100);
+        for (int step = 0; step < 40; step++) {
+            primary.getProcess().addDiskBytes(20 << 20);
+            runCommands(WRITE, 240);
         }
         assertThat(getTerm()).isEqualTo(1);
 

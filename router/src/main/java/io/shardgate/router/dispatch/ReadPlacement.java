@@ -158,6 +158,9 @@ final class ReadPlacement {
                 && prompt.utilizationPercent < MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT) {
             return prompt;
         }
+        if (first.distance == second.distance && first.readEjection.seemsSlowerThan(second.readEjection)) {
+            return selectByLoad(first, second);
+        }
         // Each commit wakes the semi-synchronous follower anyway, whereas the other one gets its log in batches.
         boolean isFirstNearer = first.distance.compareTo(second.distance) <= 0;
         Node near = isFirstNearer ? first : second;

@@ -35,6 +35,11 @@ public final class ReadEjection {
         endNanos = newEndNanos;
     }
 
+    /** Returns whether this follower is about to be ejected, judged by reads of {@code other} that may be few or old. */
+    public boolean seemsSlowerThan(ReadEjection other) {
+        return meanNanos > MIN_RATIO * other.meanNanos + MIN_EXCESS_NANOS / 2;
+    }
+
     void recordRead(long latencyNanos, ReadEjection other, long nowNanos) {
         // The mean of an ejected follower is outdated.
         if (isEjected(nowNanos) || other.isEjected(nowNanos)) {
