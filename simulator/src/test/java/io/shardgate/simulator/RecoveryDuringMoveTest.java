@@ -258,6 +258,10 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
         Fault commitDelay = scenario.appendUncommittedHandoff();
         scenario.context.scheduler().scheduleAction(10 * MILLISECOND, commitDelay::endFault);
         long handoffIndex = scenario.getPrimary(0).getStatus().lastIndex();
+        // The write commits after the handoff, so that the holder can learn of only the first commit.
+        Fault writeDelay = scenario.network.holdMessages(Scenario.hasReceiver(scenario.getPrimary(0))
+                .and(envelope -> envelope.message() instanceof Ack ack && ack.durableIndex() > handoffIndex));
+        scenario.context.scheduler().scheduleAction(15 * MILLISECOND, writeDelay::endFault);
         Fault commitLoss = scenario.network.dropMessages(Scenario.hasReceiver(holder)
                 .and(envelope -> !isCommitKnown
                         && envelope.message() instanceof Append append
