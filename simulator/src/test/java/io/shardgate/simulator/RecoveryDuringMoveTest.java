@@ -30,6 +30,7 @@ import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -255,12 +256,14 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
                 scenario.network.dropMessages(Scenario.hasReceiver(survivor).and(Scenario.hasType(MoveInBegin.class)));
         Fault endLoss =
                 scenario.network.dropMessages(Scenario.hasReceiver(holder).and(Scenario.hasType(MoveOutEnd.class)));
+        // The write commits after the handoff, so that the holder can learn of only the first commit.
+        AtomicLong lastPromptIndex = new AtomicLong(Long.MAX_VALUE);
+        Fault writeDelay = scenario.network.holdMessages(Scenario.hasReceiver(scenario.getPrimary(0))
+                .and(envelope -> envelope.message() instanceof Ack ack && ack.durableIndex() > lastPromptIndex.get()));
         Fault commitDelay = scenario.appendUncommittedHandoff();
         scenario.context.scheduler().scheduleAction(10 * MILLISECOND, commitDelay::endFault);
         long handoffIndex = scenario.getPrimary(0).getStatus().lastIndex();
-        // The write commits after the handoff, so that the holder can learn of only the first commit.
-        Fault writeDelay = scenario.network.holdMessages(Scenario.hasReceiver(scenario.getPrimary(0))
-                .and(envelope -> envelope.message() instanceof Ack ack && ack.durableIndex() > handoffIndex));
+        lastPromptIndex.set(handoffIndex);
         scenario.context.scheduler().scheduleAction(15 * MILLISECOND, writeDelay::endFault);
         Fault commitLoss = scenario.network.dropMessages(Scenario.hasReceiver(holder)
                 .and(envelope -> !isCommitKnown

@@ -39,6 +39,9 @@ public final class ReachabilityMonitor {
     /** Before this time after an election, the only subscribed router may be one of many. */
     private static final long ROUTER_DISCOVERY_MILLIS = 5_000;
 
+    /** After a partition, single connections stay silent until TCP retransmits or times out. */
+    private static final long RECONNECTION_MILLIS = 3_000;
+
     private static final long HEARTBEAT_MARGIN_MILLIS = 75;
     private static final long MIN_BACKOFF_MILLIS = 1_000;
     private static final long MAX_BACKOFF_MILLIS = 120_000;
@@ -206,8 +209,10 @@ public final class ReachabilityMonitor {
         }
         long nowMillis = context.getMillis();
         int gainCount = survey.countRouters(successorId, primaryId);
+        Node primary = group.findServingPrimary();
         boolean isConfirmed = (!isReached && 2 * gainCount > survey.getRouterCount())
-                || nowMillis - history.minorityVerdictMillis <= ALERT_VALIDITY_MILLIS;
+                || (nowMillis - history.minorityVerdictMillis <= ALERT_VALIDITY_MILLIS
+                        && (primary == null || !primary.hasReconnectedWithin(RECONNECTION_MILLIS)));
         if (!isConfirmed) {
             history.minorityVerdictMillis = nowMillis;
             // Slow answers end a survey early, so their confirmation waits for the next alert.

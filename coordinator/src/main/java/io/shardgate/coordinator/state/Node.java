@@ -33,6 +33,7 @@ public final class Node {
     Peer peer;
 
     /** When the process last reported a stall of its event loop. */
+    long reconnectedAtMillis = CoordinatorContext.NEVER;
     long stalledAtMillis = CoordinatorContext.NEVER;
 
     long acknowledgedAtMillis = CoordinatorContext.NEVER;
@@ -141,6 +142,11 @@ public final class Node {
 
     public boolean hasStalledWithin(long periodMillis) {
         return context.getMillis() - stalledAtMillis < periodMillis;
+    }
+
+    /** Returns whether the heartbeats have resumed after a long gap within {@code periodMillis}. */
+    public boolean hasReconnectedWithin(long periodMillis) {
+        return context.getMillis() - reconnectedAtMillis < periodMillis;
     }
 
     /** Returns whether the process can answer a fence. */

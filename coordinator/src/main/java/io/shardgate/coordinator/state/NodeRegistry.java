@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /** Decides which process holds each node ID, and acknowledges its heartbeats. */
 public final class NodeRegistry {
+    private static final long MIN_PARTITION_MILLIS = 2_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistry.class);
     private static final long ACKNOWLEDGEMENT_INTERVAL_MILLIS = 400;
     private static final long TICK_MILLIS = 100;
@@ -72,6 +74,9 @@ public final class NodeRegistry {
         }
         if (heartbeat.storedShardIds() != null) {
             node.storedShardIds = heartbeat.storedShardIds();
+        }
+        if (context.getMillis() - node.lastHeartbeatMillis > MIN_PARTITION_MILLIS) {
+            node.reconnectedAtMillis = context.getMillis();
         }
         node.lastHeartbeatMillis = context.getMillis();
         return node;
