@@ -33,9 +33,9 @@ public final class Node {
     Peer peer;
 
     /** When the process last reported a stall of its event loop. */
-    long reconnectedAtMillis = CoordinatorContext.NEVER;
     long stalledAtMillis = CoordinatorContext.NEVER;
 
+    long reconnectedAtMillis = CoordinatorContext.NEVER;
     long acknowledgedAtMillis = CoordinatorContext.NEVER;
     long refusedAtMillis = CoordinatorContext.NEVER;
     /** Why the process may not act as a member; otherwise empty. */
