@@ -26,6 +26,10 @@ class SegmentIo {
         return new SegmentIo(DirectIo.detectSupport(directory).isSupported());
     }
 
+    long getNanoTime() {
+        return System.nanoTime();
+    }
+
     boolean isDirect() {
         return directIo.isSupported();
     }

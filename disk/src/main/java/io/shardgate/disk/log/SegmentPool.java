@@ -3,6 +3,7 @@ package io.shardgate.disk.log;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.DirectIo;
+import io.shardgate.disk.file.FileAllocator;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -43,6 +44,12 @@ final class SegmentPool implements AutoCloseable {
      */
     private static final double MIN_FILL_LEAD = 1.5;
 
+    /**
+     * From this rate of appends, a new segment is only allocated. Each sync then also writes metadata, which costs less than
+     * writing every byte twice. See journal/log-format.md.
+     */
+    private static final long MIN_UNFILLED_BYTES_PER_SECOND = 16 << 20;
+
     private final SegmentIo io;
     private final Path directory;
     private final FileDeleter deleter;
@@ -58,6 +65,10 @@ final class SegmentPool implements AutoCloseable {
     private volatile boolean isSpareRequested;
     private long deletedRetiredNumber;
     private volatile double usedFraction;
+    private long segmentStartNanos;
+
+    /** The rate at which the last full segment was written. */
+    private volatile double appendedBytesPerSecond;
     /** The files of this and all earlier segments are not reused. */
     private volatile long lastRetiredNumber;
 
@@ -68,6 +79,7 @@ final class SegmentPool implements AutoCloseable {
         this.directory = directory;
         this.deleter = deleter;
         this.sizes = sizes;
+        this.segmentStartNanos = io.getNanoTime();
     }
 
     List<Path> listSegmentFiles() throws IOException {
@@ -119,11 +131,16 @@ final class SegmentPool implements AutoCloseable {
         }
     }
 
-    /** Returns the spare segment, or null if it is not ready. */
+    /** Returns the spare segment, or null if it is not ready. The current segment has {@code usedBytes}. */
     @Nullable
-    Segment takeSpare() {
+    Segment takeSpare(long usedBytes) {
         Segment segment = spare;
         if (segment != null) {
+            long nowNanos = io.getNanoTime();
+            // The first segments are so small that a short burst fills them.
+            appendedBytesPerSecond =
+                    usedBytes < sizes.maxBytes() / 2 ? 0 : usedBytes * 1e9 / (nowNanos - segmentStartNanos);
+            segmentStartNanos = nowNanos;
             isSpareRequested = false;
             spare = null;
         }
@@ -236,7 +253,13 @@ final class SegmentPool implements AutoCloseable {
         try (Arena arena = Arena.ofConfined();
                 FileChannel channel = io.openFile(path, StandardOpenOption.WRITE)) {
             ByteBuffer blocks = DirectIo.allocateBuffer(arena, ZERO_FILL_BYTES);
-            for (long offset = channel.size(); offset < capacityBytes; offset += ZERO_FILL_BYTES) {
+            long fillOffset = channel.size();
+            if (fillOffset < capacityBytes
+                    && appendedBytesPerSecond >= MIN_UNFILLED_BYTES_PER_SECOND
+                    && FileAllocator.allocateBlocks(path, capacityBytes - DirectIo.BLOCK_BYTES)) {
+                fillOffset = capacityBytes - DirectIo.BLOCK_BYTES;
+            }
+            for (long offset = fillOffset; offset < capacityBytes; offset += ZERO_FILL_BYTES) {
                 io.writeBlocks(
                         channel, blocks.clear().limit((int) Math.min(ZERO_FILL_BYTES, capacityBytes - offset)), offset);
                 if (number != FIRST_SEGMENT_NUMBER && offset >= MIN_FILL_LEAD * usedFraction * capacityBytes) {

@@ -225,7 +225,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         if (endOffset > Segment.FIRST_RECORD_OFFSET
                 && (isRotationRequested
                         || endOffset + batchBytes > writer.getSegment().capacityBytes())) {
-            Segment spare = pool.takeSpare();
+            Segment spare = pool.takeSpare(endOffset);
             if (spare != null) {
                 pool.setPendingSummary(summary == null ? null : summary.encodeSummary(endOffset));
                 summary = new SegmentSummary(writer.getNextRecordNumber());

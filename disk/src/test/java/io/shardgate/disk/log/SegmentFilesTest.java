@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import static io.shardgate.disk.log.LogFixture.computeDigests;
+import static io.shardgate.disk.log.LogFixture.createEntries;
+import static io.shardgate.disk.log.LogFixture.readDigests;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.DiskFixtures;
@@ -22,12 +25,52 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The names, the spare and the size limit of segment files. */
 class SegmentFilesTest extends LogTestBase {
+    @ParameterizedTest
+    @CsvSource({"10, 80, 100", "100, 160, 180"})
+    void zerosPrecedeOnlySlowAppends(long batchMillis, long minWrittenMegabytes, long maxWrittenMegabytes) throws IOException {
+        AtomicLong nanoTime = new AtomicLong();
+        AtomicLong writtenBytes = new AtomicLong();
+        SegmentIo io = new SegmentIo(false) {
+            @Override
+            void writeBlocks(FileChannel channel, ByteBuffer blocks, long offset) throws IOException {
+                writtenBytes.addAndGet(blocks.remaining());
+                super.writeBlocks(channel, blocks, offset);
+            }
+
+            @Override
+            void syncFile(FileChannel channel) {}
+
+            @Override
+            long getNanoTime() {
+                return nanoTime.get();
+            }
+        };
+        SegmentSizes sizes = new SegmentSizes(4 << 20, 4 << 20);
+        SegmentedLog log = fixture.openLog(io, sizes);
+        List<LogEntry> batch = createEntries(1, 1, 1_000_000);
+        for (int batchCount = 1; batchCount <= 80; batchCount++) {
+            nanoTime.addAndGet(Duration.ofMillis(batchMillis).toNanos());
+            log.appendEntries(batch);
+            int segmentCount = (batchCount + 2) / 4 + 1;
+            await().pollDelay(Duration.ZERO)
+                    .pollInterval(Duration.ofMillis(1))
+                    .until(() -> fixture.listSegments().size() >= segmentCount);
+        }
+
+        assertThat(writtenBytes.get() / 1_000_000).isBetween(minWrittenMegabytes, maxWrittenMegabytes);
+        assertThat(readDigests(fixture.openLog(io, sizes)))
+                .hasSize(80)
+                .containsOnly(computeDigests(batch).getFirst());
+    }
+
     @Test
     void keepsLogAfterChangeOfLocale() throws IOException {
         Locale originalLocale = Locale.getDefault();
