@@ -84,7 +84,8 @@ class ThirdCopyBatchingTest {
     @Test
     void batchingContinuesOnANetworkWithALongRoundTrip() {
         createCluster(SHORT_TASKS);
-        scenario.network.delayLinks((sender, _) -> sender.equals(syncFollower) || sender.equals(asyncFollower), 3 * MILLISECOND);
+        scenario.network.delayLinks(
+                (sender, _) -> sender.equals(syncFollower) || sender.equals(asyncFollower), 3 * MILLISECOND);
         countMessagesOfWrites(hasType(Append.class), () -> {});
 
         assertThat(countMessagesOfWrites(hasType(Append.class).and(hasReceiver(asyncFollower)), () -> {}))
@@ -98,7 +99,8 @@ class ThirdCopyBatchingTest {
                 .isLessThan(115);
 
         int requestCount = countMessagesOfWrites(
-                hasType(ReadIndexRequest.class), () -> measureReplyNanos(scenario.probeRead(syncFollower, lastSequence)));
+                hasType(ReadIndexRequest.class),
+                () -> measureReplyNanos(scenario.probeRead(syncFollower, lastSequence)));
         assertThat(requestCount).isLessThan(45);
     }
 

@@ -175,8 +175,8 @@ final class BlockBackups implements AutoCloseable {
         try (SegmentReader reader = new SegmentReader(io, path, DirectIo.BLOCK_BYTES)) {
             byte[] header = new byte[BATCH_LAYOUT_HEADER.length];
             if (reader.readBytes(0, header) && Arrays.equals(header, BATCH_LAYOUT_HEADER)) {
-                throw new CorruptionException("file=" + path + " has fileBytes=" + fileBytes + ", expected "
-                        + Layout.BATCH.getFileBytes());
+                throw new CorruptionException(
+                        "file=" + path + " has fileBytes=" + fileBytes + ", expected " + Layout.BATCH.getFileBytes());
             }
         }
         return Layout.BLOCK;

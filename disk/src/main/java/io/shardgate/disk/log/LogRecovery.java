@@ -91,8 +91,9 @@ final class LogRecovery {
             }
         }
         int nextRecordNumber = replayScans(scans, getTailIndex(scans), index);
-        boolean mayLackSuccessor =
-                !scans.isEmpty() && checkLastBatches(scans, new BlockBackups(io, segments.getLast().getDirectory()).readBackups());
+        boolean mayLackSuccessor = !scans.isEmpty()
+                && checkLastBatches(
+                        scans, new BlockBackups(io, segments.getLast().getDirectory()).readBackups());
         return new ValidLog(scans, invalidPaths, nextRecordNumber, mayLackSuccessor);
     }
 

@@ -15,7 +15,7 @@ class BlockBackupsTest {
     @ParameterizedTest
     @ValueSource(ints = {1_000, 4_088})
     void shortCopiesKeepNoBytesOfEarlierOnes(int earlierByteCount, @TempDir Path directory) throws IOException {
-        
+
         try (BlockBackups backups = new BlockBackups(SegmentIo.createForDirectory(directory), directory)) {
             backups.resetBackups(createBackup("x".repeat(earlierByteCount)));
 

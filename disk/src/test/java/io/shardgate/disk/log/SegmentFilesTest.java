@@ -1,13 +1,13 @@
 package io.shardgate.disk.log;
 
 import static io.shardgate.disk.DiskFixtures.invertByte;
+import static io.shardgate.disk.log.LogFixture.computeDigests;
+import static io.shardgate.disk.log.LogFixture.createEntries;
+import static io.shardgate.disk.log.LogFixture.readDigests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import static io.shardgate.disk.log.LogFixture.computeDigests;
-import static io.shardgate.disk.log.LogFixture.createEntries;
-import static io.shardgate.disk.log.LogFixture.readDigests;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.DiskFixtures;
@@ -35,7 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SegmentFilesTest extends LogTestBase {
     @ParameterizedTest
     @CsvSource({"10, 80, 100", "100, 160, 180"})
-    void zerosPrecedeOnlySlowAppends(long batchMillis, long minWrittenMegabytes, long maxWrittenMegabytes) throws IOException {
+    void zerosPrecedeOnlySlowAppends(long batchMillis, long minWrittenMegabytes, long maxWrittenMegabytes)
+            throws IOException {
         AtomicLong nanoTime = new AtomicLong();
         AtomicLong writtenBytes = new AtomicLong();
         SegmentIo io = new SegmentIo(false) {

@@ -150,7 +150,8 @@ final class SyntheticNode implements StateMachine {
                     membership.members().stream()
                             .filter(member -> !member.nodeId().equals(environment.getNodeId()))
                             .map(member -> new MemberLatency(member.nodeId(), 200))
-                            .toList(), 0));
+                            .toList(),
+                    0));
         }
         sendHeartbeat(areShardReportsDue);
         areShardReportsDue = false;

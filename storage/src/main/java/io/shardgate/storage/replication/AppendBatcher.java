@@ -29,7 +29,8 @@ final class AppendBatcher {
     private final long intervalNanos;
     private long suspensionEndNanos;
 
-    AppendBatcher(NodeContext context, ReplicatedLog log, CommitSet commitSet, FollowerRoles roles, PrimaryMetrics metrics) {
+    AppendBatcher(
+            NodeContext context, ReplicatedLog log, CommitSet commitSet, FollowerRoles roles, PrimaryMetrics metrics) {
         this.context = context;
         this.log = log;
         this.commitSet = commitSet;
@@ -68,14 +69,12 @@ final class AppendBatcher {
         boolean isCommitIndexDelayed = flushOrDelay(syncLink, isCommitIndexUrgent ? 0 : CHECK_INTERVAL_NANOS);
         // The other follower cannot speed up a commit that still waits for the primary's own sync.
         long ackWaitNanos = syncLink.getDurableIndex() < log.getDurableIndex() ? syncLink.getLagNanos() : 0;
-        boolean isAckLate = Math.max(ackWaitNanos, probeWaitNanos) >= asyncLink.getTypicalAckNanos() + ACK_TOLERANCE_NANOS;
+        boolean isAckLate =
+                Math.max(ackWaitNanos, probeWaitNanos) >= asyncLink.getTypicalAckNanos() + ACK_TOLERANCE_NANOS;
         if (isAckLate && !isSuspended()) {
             metrics.lateAckCounter().accept(1);
         }
-        if (isAckLate
-                || !syncLink.hasTailSpace()
-                || !syncLink.isVerified()
-                || !commitSet.isCounted(syncLink)) {
+        if (isAckLate || !syncLink.hasTailSpace() || !syncLink.isVerified() || !commitSet.isCounted(syncLink)) {
             suspendBatching();
         }
         boolean isAppendFull = log.getSubmittedIndex() - asyncLink.getUnsentIndex() >= MAX_DELAYED_ENTRY_COUNT;
