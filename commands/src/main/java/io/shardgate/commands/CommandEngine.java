@@ -293,8 +293,10 @@ public final class CommandEngine {
         if (!original.hasDigest(request.getDigest())
                 && original.hasResult()
                 && !RequestDigests.matchesFormat1Digest(request.getCommand(), original.digest())) {
-            throw new CommandException(
-                    RequestIds.REUSED_ERROR_PREFIX + "the request ID was already used for a different command");
+            boolean hasFailed = TransactionReplies.isFailure(original.reply());
+            throw new CommandException(RequestIds.REUSED_ERROR_PREFIX
+                    + "the request ID was already used for a different command"
+                    + (hasFailed ? ", which failed; nothing was applied with this ID" : ""));
         }
         return new WriteResult(original.reply(), List.of(), original.sequence(), true, false, List.of());
     }

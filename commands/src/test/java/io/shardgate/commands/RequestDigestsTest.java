@@ -43,6 +43,16 @@ class RequestDigestsTest {
         assertThat(sendWrite(other)).startsWith("-REQIDREUSED ");
     }
 
+    @ParameterizedTest
+    @CsvSource({"MISSING, false", "EXISTS, true"})
+    void refusalTellsWhetherTheFirstCommandHasFailed(String operator, boolean hasFailed) {
+        sendWrite("TXN 4 REQUIRE k a " + operator + " 4 HSET k a 1");
+
+        assertThat(sendWrite("TXN 4 HSET k a 2"))
+                .startsWith("-REQIDREUSED ")
+                .matches(reply -> reply.endsWith("nothing was applied with this ID") == hasFailed);
+    }
+
     /** Commit 9a8acca computed each digest, for the first command that has it. */
     @ParameterizedTest
     @CsvSource({

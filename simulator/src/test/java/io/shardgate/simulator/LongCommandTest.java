@@ -1,4 +1,8 @@
 package io.shardgate.simulator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.Message;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,20 +97,24 @@ class LongCommandTest {
 
     @Test
     void retryOfASlowCallEndsAfterOneOfItsKeysHasExpired() {
-        scenario.runCommand("SET", "{t}gold", "500", "PX", "6000");
+        scenario.runCommand("SET", "{t}gold", "500", "PX", "1000");
         StorageHost primary = scenario.getPrimary(0);
-        Fault followerReads = scenario.network.holdMessages(Scenario.hasType(DataRequest.class)
-                .and(Scenario.hasReceiver(primary).negate()));
-        for (int index = 0; index < 2; index++) {
-            runAttemptWithStalledWorkers(HANDSHAKE, "77", SLOW_READ);
-        }
-        followerReads.endFault();
-        scenario.runForMillis(2_000);
+        byte[][] arguments = Stream.of(SLOW_READ).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
+        long clusterId = scenario.router.getRouter().getClusterId();
+        DataRequest read = new DataRequest(
+                1, clusterId, 0, 1, primary.getStatus().term(), 0, false, null, arguments, 0, 0, false, 0, 1_500, 1_500, 0, 0, 0, false, 77);
+        Fault stall = primary.getProcess().stallLane(WorkerLane.READ);
+        List<Message> firstAnswers = scenario.sendProbe(primary, read);
+        scenario.runForMillis(600);
+        stall.endFault();
+        assertThat(((DataReply) scenario.awaitFirst(firstAnswers)).reply()).asString().contains("500");
+        scenario.runForMillis(1_000);
 
-        Reply reply = scenario.runCall(HANDSHAKE, "77", SLOW_READ);
+        Message answer = scenario.awaitFirst(scenario.sendProbe(primary, read));
 
-        assertThat(reply.isError()).as("reply=%s", reply).isFalse();
-        assertThat(reply.getElement(1).getElement(0).isNull()).isTrue();
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        DataReply.class, reply -> assertThat(reply.reply()).asString().doesNotContain("500"));
     }
 
     /** A library of 0.3.0 sends no read ID, so each attempt must see the write before it, and must be answered within the timeout. */

@@ -22,6 +22,7 @@ class SimulationTest {
             "admin.SplitShard.Done",
             "client.expiry.FRESH_READ.absent",
             "client.erasure",
+            "shardgate_filter_scanned_keys_total",
             "backup.point.CONSISTENT",
             "recovery.lostWrite",
             "restore.clusterCreated",

@@ -124,6 +124,19 @@ class TradeStarvationTest extends TradeFixture {
     }
 
     @Test
+    void releaseOfAContendedLockExecutesOnlyTheNextTrade() {
+        for (int index = 0; index < 24; index++) {
+            repeatTrade("TXN 2 INCR SELLER" + index + " 2 INCR GOLD");
+        }
+
+        scenario.runForMillis(1_000);
+
+        assertThat(tradeReplies).hasSizeGreaterThan(100).noneMatch(Reply::isError);
+        assertThat(scenario.context.coverage().getCount("shardgate_key_lock_waits_total"))
+                .isLessThan(2L * tradeReplies.size());
+    }
+
+    @Test
     void waiterOfAnOverdueLockDelaysNoTradeOfAnUnlockedKey() {
         scenario.network.dropMessages(isCommand(CommandType.TXNRESOLVE));
         runLine(substituteKeys("TXN 2 INCR SELLER 2 INCR GOLD"));

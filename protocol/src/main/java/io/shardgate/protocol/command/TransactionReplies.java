@@ -12,12 +12,19 @@ import java.util.List;
 /** Combines the replies of a transaction's parts into the reply that its steps would get in one slot. */
 public final class TransactionReplies {
     private static final byte[] SUCCESS_PREFIX = "*2\r\n:1\r\n".getBytes(US_ASCII);
+    private static final byte[] GUARD_FAILURE_PREFIX = "*2\r\n:0\r\n".getBytes(US_ASCII);
     private static final String STEP_ERROR_PREFIX = "-TXNABORT ";
 
     private TransactionReplies() {}
 
     public static boolean isSuccess(byte[] reply) {
         return RespValues.hasPrefix(reply, SUCCESS_PREFIX);
+    }
+
+    /** Returns whether a guard or a step has failed, so that the transaction has changed nothing. */
+    public static boolean isFailure(byte[] reply) {
+        return RespValues.hasPrefix(reply, GUARD_FAILURE_PREFIX)
+                || RespValues.hasPrefix(reply, STEP_ERROR_PREFIX.getBytes(US_ASCII));
     }
 
     /** {@code partIndexes} has, for each step, the index of its part in {@code replies}. The lowest failed step decides a failure. */

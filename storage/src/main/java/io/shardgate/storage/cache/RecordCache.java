@@ -124,6 +124,28 @@ public final class RecordCache {
         return entry.isCompressed() ? decodePage(address, key, keyHash) : entry.getValue();
     }
 
+    /** Returns whether the row is a compressed page that is used too rarely to be cached decoded. That counts as a hit. */
+    public boolean isColdPage(int replicaId, byte[] key, long keyHash) {
+        CacheEntry page = findCompressedPage(replicaId, key, keyHash);
+        if (page == null || policy.shouldDecodePage(page, key)) {
+            return false;
+        }
+        policy.recordHit(page);
+        return true;
+    }
+
+    /** Returns the stored value of a compressed page, and null for any other row. */
+    public byte @Nullable [] copyCompressedPage(int replicaId, byte[] key, long keyHash) {
+        CacheEntry page = findCompressedPage(replicaId, key, keyHash);
+        return page == null ? null : page.copyValue(NO_BYTES);
+    }
+
+    private @Nullable CacheEntry findCompressedPage(int replicaId, byte[] key, long keyHash) {
+        long address = findAddress(replicaId, key, keyHash);
+        CacheEntry entry = address == RecordIndex.NO_ADDRESS ? null : segments.getEntry(address);
+        return entry != null && entry.isCompressed() ? entry : null;
+    }
+
     /** Adds or replaces a record, which must not be in the cache's memory. Null means that the row is absent. */
     public void putRecord(int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record) {
         installDecodedPages();

@@ -100,7 +100,7 @@ final class AdmissionQueue {
             dispatcher.accept(group);
             long elapsedNanos = environment.getNanoTime() - nowNanos;
             for (int index = 0; index < group.size() && !backlog.isEmpty(); index++) {
-                backlog.chargeFlow(group.get(index).request.flowId(), elapsedNanos / group.size());
+                backlog.chargeFlow(group.get(index).getQueueId(), elapsedNanos / group.size());
             }
             nowNanos += elapsedNanos;
             remainingCount -= group.size();
@@ -117,7 +117,7 @@ final class AdmissionQueue {
     }
 
     private boolean hasReadyCall() {
-        if (!arrivals.isEmpty() && isFlowPaused.test(arrivals.element().request.flowId())) {
+        if (!arrivals.isEmpty() && isFlowPaused.test(arrivals.element().getQueueId())) {
             moveArrivalsToBacklog();
         }
         return backlog.isEmpty() ? !arrivals.isEmpty() : backlog.skipPausedFlows(isFlowPaused);
@@ -155,7 +155,7 @@ final class AdmissionQueue {
 
     private void moveArrivalsToBacklog() {
         for (StorageRequest call = arrivals.poll(); call != null; call = arrivals.poll()) {
-            backlog.addRequest(call, call.request.flowId(), call.priorityNanos);
+            backlog.addRequest(call, call.getQueueId(), call.priorityNanos);
             if (backlog.getSize() > MAX_QUEUE_LENGTH + batchSize) {
                 refuser.accept(backlog.removeExcess(), RefusalReason.OVERLOADED);
             }

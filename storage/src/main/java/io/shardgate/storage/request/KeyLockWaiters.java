@@ -40,6 +40,9 @@ final class KeyLockWaiters {
     /** Without a deadlock, a lock is usually released within this time, so contention alone aborts few attempts. */
     private static final long CHECK_INTERVAL_NANOS = 10 * NodeContext.MILLISECOND;
 
+    /** A vote that misses its deadline leaves its lock until the intent is reported, which costs a hundred other transactions their turn. */
+    private static final long MIN_VOTING_NANOS = 50 * NodeContext.MILLISECOND;
+
     private record LockId(int shardId, long prepareSequence) {}
 
     private enum Reason {
@@ -110,6 +113,7 @@ final class KeyLockWaiters {
 
     /** Dispatches {@code call} again when {@code lock} is released, or refuses it. */
     void addWaiter(StorageRequest call, KeyLock lock, boolean isReserving) {
+        waitCounter.accept(1);
         // The round trip of another read index would end the reservation before the read runs.
         call.isConfirmed |= isReserving && !call.isWrite() && call.isFresh();
         addWaiter(call, lock, isReserving ? Reason.RESERVING : Reason.BLOCKED);
@@ -127,6 +131,7 @@ final class KeyLockWaiters {
                 if (request.isYielding() && request.mustYieldTo(queue.lock)) {
                     responder.sendReply(call, CommitCommands.encodeRetryError(0), shard.getSequence(), true);
                 } else {
+                    waitCounter.accept(1);
                     addWaiter(call, queue.lock, Reason.DEFERRED);
                 }
                 return true;
@@ -167,7 +172,6 @@ final class KeyLockWaiters {
                 new LockId(call.getShardId(), lock.prepareSequence()),
                 lockId -> new WaitQueue(lockId, lock, context.getNanoTime()));
         List<Waiter> waiters = queue.waiters;
-        waitCounter.accept(1);
         call.wasBlocked = true;
         long rank = call.isWrite() ? call.getWriteRequest().getWaitRank() : 0;
         if (reason == Reason.RESERVING && queue.leftReservation != null && queue.leftReservation.rank == rank) {
@@ -233,11 +237,48 @@ final class KeyLockWaiters {
                     queue.leftReservation = null;
                 }
                 // A deferred prepare command follows the reads too.
-                removeCalls(
+                wakeWaiters(
+                        queue,
+                        removeWaiters(
                                 queue,
-                                waiter -> !blocksReads || (waiter.call.isWrite() && waiter.reason != Reason.DEFERRED))
-                        .forEach(dispatcher);
+                                waiter -> !blocksReads || (waiter.call.isWrite() && waiter.reason != Reason.DEFERRED)));
             }
+        }
+    }
+
+    /** Once a prepare command has locked the key again, the later ones wait for that lock without another execution. */
+    private void wakeWaiters(WaitQueue queue, List<Waiter> waiters) {
+        KeyLock nextLock = null;
+        for (int index = 0; index < waiters.size(); index++) {
+            StorageRequest call = waiters.get(index).call;
+            boolean isPrepare = call.isWrite() && call.getWriteRequest().isPrepare();
+            boolean isMovable =
+                    isPrepare && waiters.get(index).reason == Reason.BLOCKED && !call.getWriteRequest().isYielding();
+            nextLock = nextLock == null && isMovable && index > 0 ? findNextLock(queue) : nextLock;
+            if (isMovable && nextLock != null) {
+                addWaiter(call, nextLock, Reason.BLOCKED);
+            } else if (isPrepare && index < waiters.size() - 1 && isAboutToExpire(call)) {
+                responder.sendRefusal(call, RefusalReason.EXPIRED);
+            } else {
+                dispatcher.accept(call);
+            }
+        }
+    }
+
+    private boolean isAboutToExpire(StorageRequest prepare) {
+        return prepare.deadlineNanos - context.getNanoTime()
+                < Math.min(MIN_VOTING_NANOS, (prepare.deadlineNanos - prepare.readNanos) / 2);
+    }
+
+    private @Nullable KeyLock findNextLock(WaitQueue queue) {
+        ShardState shard = state.findShard(queue.lockId.shardId);
+        if (shard == null || !shard.getPhase().isOwner() || shard.isDamaged()) {
+            return null;
+        }
+        try {
+            return KeyLock.findLock(shard.getReplica().createAppendedReader(null), queue.lock.headKey());
+        } catch (CacheMissException _) {
+            return null;
         }
     }
 
@@ -283,13 +324,17 @@ final class KeyLockWaiters {
     }
 
     private List<StorageRequest> removeCalls(WaitQueue queue, Predicate<Waiter> filter) {
-        List<StorageRequest> calls = new ArrayList<>();
-        queue.waiters.removeIf(waiter -> filter.test(waiter) && calls.add(waiter.call));
+        return removeWaiters(queue, filter).stream().map(Waiter::call).toList();
+    }
+
+    private List<Waiter> removeWaiters(WaitQueue queue, Predicate<Waiter> filter) {
+        List<Waiter> removedWaiters = new ArrayList<>();
+        queue.waiters.removeIf(waiter -> filter.test(waiter) && removedWaiters.add(waiter));
         if (queue.waiters.isEmpty() && queue.leftReservation == null) {
             // A dispatched request may have created another queue for this lock.
             queuesByLockId.remove(queue.lockId, queue);
         }
-        return calls;
+        return removedWaiters;
     }
 
     /** Returns whether the lock is held, if that is known. */

@@ -1,4 +1,7 @@
 package io.shardgate.storage.request;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.ShardReplica;
+import org.jspecify.annotations.Nullable;
 
 import io.shardgate.commands.WriteResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -16,8 +19,10 @@ import java.util.Map;
  */
 final class PendingReplies {
     private static final int REPLY_OVERHEAD_BYTES = 256;
+    /** The caller of a slower write may have given up, and its resend should not wait for a worker thread. */
+    private static final long MIN_RESENT_LATENCY_NANOS = 25 * NodeContext.MILLISECOND;
 
-    private record PendingReply(long index, StorageRequest call, WriteResult result, long sizeBytes) {}
+    private record PendingReply(long index, StorageRequest call, @Nullable ShardReplica replica, WriteResult result, long sizeBytes) {}
 
     private final Environment environment;
     private final Responder responder;
@@ -55,15 +60,15 @@ final class PendingReplies {
     }
 
     /** Holds the reply until the log entry at {@code index} has committed. */
-    void addReply(long index, StorageRequest call, WriteResult result) {
+    void addReply(long index, StorageRequest call, ShardReplica replica, WriteResult result) {
         plainWrites.recordExecution(call);
         call.hasStoredReply = result.changes().isEmpty();
-        replies.add(reserveReply(index, call, result));
+        replies.add(reserveReply(index, call, replica, result));
     }
 
     /** Holds the committed {@code result} of an equal request, for which {@code call} has waited, until the term is confirmed. */
     void addSharedReply(StorageRequest call, WriteResult result) {
-        requestConfirmation(reserveReply(0, call, result));
+        requestConfirmation(reserveReply(0, call, null, result));
     }
 
     /** Returns false if no reply of this term waits for the confirmation of {@code call}. */
@@ -83,11 +88,11 @@ final class PendingReplies {
         }
     }
 
-    private PendingReply reserveReply(long index, StorageRequest call, WriteResult result) {
+    private PendingReply reserveReply(long index, StorageRequest call, @Nullable ShardReplica replica, WriteResult result) {
         // The responder already limits the reserved bytes of large requests.
         long sizeBytes = REPLY_OVERHEAD_BYTES + call.requestBytes - call.reservedBytes + result.reply().length;
         usedBytes += sizeBytes;
-        return new PendingReply(index, call, result, sizeBytes);
+        return new PendingReply(index, call, replica, result, sizeBytes);
     }
 
     void sendCommittedReplies(long commitIndex) {
@@ -113,8 +118,12 @@ final class PendingReplies {
 
     private void sendReply(PendingReply pending, long nowNanos) {
         usedBytes -= pending.sizeBytes();
-        latency.recordWrite(nowNanos - pending.call().readNanos);
+        long latencyNanos = nowNanos - pending.call().readNanos;
+        latency.recordWrite(latencyNanos);
         WriteResult result = pending.result();
+        if (latencyNanos >= MIN_RESENT_LATENCY_NANOS && pending.replica() != null) {
+            pending.replica().cacheRequestRecords(result.changes());
+        }
         responder.sendReply(pending.call(), result.reply(), result.sequence(), result.isDuplicate());
     }
 

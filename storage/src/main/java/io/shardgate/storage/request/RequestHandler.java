@@ -174,7 +174,7 @@ public final class RequestHandler {
             ages.recordWrite(call);
             plainWrites.recordArrival(call);
             call.needsResend = !transitGuard.admitWrite(call);
-            writeFlows.recordRequest(request.flowId());
+            writeFlows.recordRequest(StorageRequest.getClientFlowId(request.flowId()));
             if (!writeContext.isLarge(call)) {
                 largeWrites.recordSmallWrite(call.readNanos);
             }
@@ -465,8 +465,8 @@ public final class RequestHandler {
     }
 
     /** A job with a thousand uncommitted writes would make each commit, and so each player's write, several times slower. */
-    private boolean isWriteFlowPaused(int flowId) {
-        return writeFlows.isDominant(flowId)
+    private boolean isWriteFlowPaused(int queueId) {
+        return writeFlows.isDominant(StorageRequest.getClientFlowId(queueId))
                 && serving != null
                 && pendingReplies.getReplyCount()
                         >= Math.max(WRITE_BATCH_SIZE, serving.primary().getCommitLatencyNanos() / WRITE_COST_NANOS)

@@ -1,4 +1,5 @@
 package io.shardgate.storage.request;
+import io.shardgate.protocol.admission.TrafficClass;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A router's request, while the node works on it. */
 public final class StorageRequest {
+    /** Six bits of a flow ID, above those of its traffic class. They bound the shares of a client that uses many shards. */
+    private static final int SHARD_BITS = 0x3F << 2;
+
     final Peer router;
     final DataRequest request;
     /** When the node read the request. */
@@ -133,6 +137,19 @@ public final class StorageRequest {
     /** Returns whether this read may get the result of one with equal arguments and {@code readId}. A random sample belongs to one read. */
     boolean mayShareSample(long readId) {
         return (readId != 0 && readId == request.readId()) || !RandomFieldOptions.mayDrawSample(request.arguments());
+    }
+
+    /** Returns the key by which the node's queues are fair: the flow and the shard, so that a hot shard delays no other. */
+    int getQueueId() {
+        if (TrafficClass.BULK.includesFlow(request.flowId()) || TrafficClass.SCAN.includesFlow(request.flowId())) {
+ return request.flowId();
+ }
+ return request.flowId() ^ ((request.shardId() * 0x9E3779B9 >>> 26) << 2);
+    }
+
+    /** Returns the part of a flow ID or of a {@link #getQueueId queue ID} that is equal for all shards. */
+    static int getClientFlowId(int flowId) {
+        return flowId & ~SHARD_BITS;
     }
 
     int getShardId() {

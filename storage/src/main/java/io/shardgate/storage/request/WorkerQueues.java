@@ -66,7 +66,7 @@ final class WorkerQueues {
         }
 
         void addTask(Task task) {
-            tasks.addRequest(task, task.call.request.flowId(), task.call.priorityNanos);
+            tasks.addRequest(task, task.call.getQueueId(), task.call.priorityNanos);
         }
     }
 
@@ -135,7 +135,7 @@ final class WorkerQueues {
                 queue.tasks
                         .removeNext(TASK_COST_BYTES)
                         .start
-                        .accept(new Permit(queue.sizeClass, task.call.request.flowId()));
+                        .accept(new Permit(queue.sizeClass, task.call.getQueueId()));
             }
         }
         queue.isStarting = false;

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes and logs the writes of one primary's term, and replies when they have committed. */
 final class WriteExecutor {
+    /** Below this, the event loop decodes a cached page itself, which takes less CPU time in total than a hand-off. */
+    private static final double MAX_DECODING_UTILIZATION = 0.4;
+
     private final WriteContext context;
     private final MemberData data;
     private final PendingReplies pendingReplies;
@@ -82,7 +85,9 @@ final class WriteExecutor {
             return;
         }
         ChunkedValue incompleteValue = call.getWriteRequest().findIncompleteValue();
-        RecordReader reader = replica.createAppendedReader(speculative == null ? null : speculative.view());
+        RecordReader reader = speculative == null && isEventLoopBusy()
+                ? replica.createNonDecodingReader()
+                : replica.createAppendedReader(speculative == null ? null : speculative.view());
         try {
             if (incompleteValue != null) {
                 logNextChunk(call, shard, incompleteValue, reader);
@@ -156,6 +161,10 @@ final class WriteExecutor {
         return expiryClock;
     }
 
+    private boolean isEventLoopBusy() {
+        return context.node().environment().getUtilization() > MAX_DECODING_UTILIZATION;
+    }
+
     private WriteOperation getOperation(StorageRequest call) {
         if (call.operation == null) {
             call.operation = new WriteOperation(context, call);
@@ -196,7 +205,7 @@ final class WriteExecutor {
         context.metrics().countTimeRefusal(result.reply());
         call.transactionSequence = shard.getReplica().getTransactions().getLastSequence();
         // A reply without an entry of its own may depend on any uncommitted one.
-        pendingReplies.addReply(data.log().getLastIndex(), call, result);
+        pendingReplies.addReply(data.log().getLastIndex(), call, shard.getReplica(), result);
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
 

@@ -12,7 +12,7 @@ public final class CacheMissException extends RuntimeException {
     private final transient List<byte[]> absentRequestKeys;
     private final transient List<byte[]> cachedKeys;
 
-    /** {@code key} is that of the missing row, or null for a scan and for a command that has read too much. */
+    /** {@code key} is that of the missing row, or null for a scan, a cold page and a command that has read too much. */
     CacheMissException(byte @Nullable [] key, List<byte[]> absentRequestKeys, List<byte[]> cachedKeys) {
         super(null, null, false, false);
         this.key = key;
@@ -20,12 +20,12 @@ public final class CacheMissException extends RuntimeException {
         this.cachedKeys = cachedKeys;
     }
 
-    /** Returns whether the command needs only the lookup of a permanent, old or repeated request ID so far. */
+    /** Returns whether the command needs only the lookup of an old or repeated request ID so far. */
     public boolean isRequestRecord() {
         return key != null && RowTables.isRequestRecord(key);
     }
 
-    /** Returns the keys of the expiring request records that the command has found absent. */
+    /** Returns the keys that the {@link AbsenceFilters} have proved absent. */
     List<byte[]> listAbsentRequestKeys() {
         return absentRequestKeys;
     }

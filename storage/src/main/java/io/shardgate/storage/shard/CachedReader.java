@@ -27,6 +27,8 @@ final class CachedReader implements RecordReader {
         READ,
         /** A hit of each row. */
         WRITE,
+        /** The same. A worker thread decodes the cold pages. */
+        WRITE_WITHOUT_DECODING,
         /** Nothing. */
         COPY
     }
@@ -79,7 +81,7 @@ final class CachedReader implements RecordReader {
     @Override
     public @Nullable ByteBuffer findRecord(byte[] key) {
         long keyHash = RowKey.computeHash(key);
-        if (key[0] == RowTables.EXPIRING_REQUESTS && !cache.getRequestIds().mayHaveRecord(key, keyHash)) {
+        if (cache.getFilters().isAbsent(key, keyHash)) {
             absentRequestKeys.add(key);
             return null;
         }
@@ -142,6 +144,10 @@ final class CachedReader implements RecordReader {
 
     @SuppressWarnings("ReferenceEquality")
     private @Nullable ByteBuffer findAppliedRecord(byte[] key, long keyHash) {
+        if (purpose == Purpose.WRITE_WITHOUT_DECODING && key[0] == RowTables.PAGES && cache.isColdPage(key, keyHash)) {
+            cachedKeys.add(key);
+            throw createMiss(null);
+        }
         ByteBuffer record = cache.findRecord(key, keyHash, purpose != Purpose.COPY);
         if (record != RecordCache.NOT_CACHED) {
             return record;

@@ -23,7 +23,7 @@ final class LoadedRows {
     private static final int SMALL_RECORD_BYTES = 64;
 
     private static final int MAX_RECORD_COUNT = 32_768;
-    /** A command takes what it reads beyond this from the {@link ViewMemory}. */
+    /** A command takes what it reads beyond this from the {@link MemoryBudget}. */
     private static final int UNSHARED_BYTES = 128 << 10;
 
     /** A scan of a hash's pages costs about as much as this many lookups. */
@@ -37,7 +37,7 @@ final class LoadedRows {
     private final StoreSnapshot snapshot;
     private final RowCodec codec;
     private final long maxBytes;
-    private final @Nullable ViewMemory sharedMemory;
+    private final @Nullable MemoryBudget sharedMemory;
     private final Map<RowKey, LoadedRow> rowsByKey = new LinkedHashMap<>();
     private final Set<RowKey> loadedPrefixes = new HashSet<>();
     private long readBytes;
@@ -53,7 +53,7 @@ final class LoadedRows {
 
     private int pageLookupCount;
 
-    LoadedRows(StoreSnapshot snapshot, RowCodec codec, long maxBytes, @Nullable ViewMemory sharedMemory) {
+    LoadedRows(StoreSnapshot snapshot, RowCodec codec, long maxBytes, @Nullable MemoryBudget sharedMemory) {
         this.snapshot = snapshot;
         this.codec = codec;
         this.maxBytes = maxBytes;
@@ -87,6 +87,11 @@ final class LoadedRows {
         return row.record != null || row.storedValue == null
                 ? row.record
                 : codec.decodeRecord(key.bytes(), row.storedValue);
+    }
+
+    /** Decodes a page that is not from the snapshot, and so is not retained. */
+    ByteBuffer decodePage(byte[] key, byte[] storedValue) {
+        return codec.decodeRecord(key, storedValue);
     }
 
     byte @Nullable [] getStoredPage(RowKey key) {

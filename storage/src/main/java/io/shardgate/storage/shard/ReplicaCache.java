@@ -11,7 +11,6 @@ import io.shardgate.protocol.SlotRange;
 import io.shardgate.storage.cache.CpuCachePrefetcher;
 import io.shardgate.storage.cache.HeadFilter;
 import io.shardgate.storage.cache.RecordCache;
-import io.shardgate.storage.cache.RequestIdFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,12 +25,13 @@ final class ReplicaCache {
     /** Covers the pages of a hash of about 1.5 MB. */
     private static final int REMOVED_NODE_LIMIT = 256;
 
+    private static final int MAX_CACHED_REQUEST_RECORD_BYTES = 1 << 10;
     private static final int MISSED_WRITE_SLOT_COUNT = 256;
 
     private final RecordCache cache;
     private final int replicaId;
     private final CpuCachePrefetcher prefetcher;
-    private final RequestIdFilter requestIds;
+    private final AbsenceFilters filters;
     private final ExpiryCursor expiryCursor;
     private final TransactionTable transactions;
     /** Learns the key of each head or page that a command or an applied write did not find in the cache. */
@@ -54,13 +54,14 @@ final class ReplicaCache {
             RecordCache cache,
             int replicaId,
             OpenedStore store,
+            AbsenceFilters filters,
             TransactionTable transactions,
             Consumer<byte[]> missListener) {
         this.transactions = transactions;
         this.cache = cache;
         this.replicaId = replicaId;
         this.prefetcher = cache.createPrefetcher();
-        this.requestIds = store.requestIds();
+        this.filters = filters;
         this.expiryCursor = new ExpiryCursor(store.hasDeadlines());
         this.mayHaveFormat1Rows = store.hasFormat1Rows();
         this.missListener = missListener;
@@ -83,8 +84,8 @@ final class ReplicaCache {
         return expiryCursor;
     }
 
-    RequestIdFilter getRequestIds() {
-        return requestIds;
+    AbsenceFilters getFilters() {
+        return filters;
     }
 
     TransactionTable getTransactions() {
@@ -108,6 +109,31 @@ final class ReplicaCache {
         }
         ByteBuffer filter = findPresentRecord(HeadFilter.createKey(RowTables.getTagPrefix(key)), isUse);
         return filter == null || HeadFilter.mayHaveHead(filter, key) ? RecordCache.NOT_CACHED : null;
+    }
+
+    /** Returns whether a lookup would decode the page of {@code key} without caching the result. That counts as a hit. */
+    boolean isColdPage(byte[] key, long keyHash) {
+        return cache.isColdPage(replicaId, key, keyHash);
+    }
+
+    /** Returns the stored value of an applied page, if the cache has it in that form. */
+    byte @Nullable [] copyCompressedPage(byte[] key, long keyHash) {
+        return cache.copyCompressedPage(replicaId, key, keyHash);
+    }
+
+    /**
+     * Caches the request records of a committed write. They need no later update: the watermark or the row of an erased hash tag hides a
+     * record that is discarded or rewritten.
+     */
+    void cacheRequestRecords(List<RowChange> changes) {
+        for (RowChange change : changes) {
+            if (change.kind() == RowChange.Kind.PUT_UNCACHED
+                    && RowTables.isRequestRecord(change.key())
+                    && change.value().length <= MAX_CACHED_REQUEST_RECORD_BYTES) {
+                cache.putRecord(
+                        replicaId, change.key(), RowKey.computeHash(change.key()), ByteBuffer.wrap(change.value()));
+            }
+        }
     }
 
     boolean isCached(byte[] key) {
@@ -136,9 +162,8 @@ final class ReplicaCache {
         for (int i = 0; i < write.changes.size(); i++) {
             TailChange next = write.changes.get(i);
             byte table = next.key[0];
-            if (table == RowTables.EXPIRING_REQUESTS && next.change.kind() != RowChange.Kind.DISCARD_RANGE) {
-                requestIds.addRecord(next.key, next.keyHash);
-            } else if (table == RowTables.DEADLINES && next.change.kind() == RowChange.Kind.PUT_UNCACHED) {
+            filters.addChange(next);
+            if (table == RowTables.DEADLINES && next.change.kind() == RowChange.Kind.PUT_UNCACHED) {
                 expiryCursor.lowerBound(next.key);
             } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
                 mayHaveFormat1Rows = true;

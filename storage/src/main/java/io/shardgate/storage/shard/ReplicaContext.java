@@ -11,7 +11,9 @@ record ReplicaContext(
         RecordCache cache,
         TailUsage tailUsage,
         ApplyScheduler applyScheduler,
-        ViewMemory viewMemory,
+        MemoryBudget viewMemory,
+        MemoryBudget filterMemory,
+        LongConsumer scannedKeyCounter,
         LongConsumer loadedBytesCounter) {
     ReplicaContext(NodeContext node) {
         this(
@@ -25,7 +27,12 @@ record ReplicaContext(
                         node.environment()::deferTask),
                 new TailUsage(node),
                 new ApplyScheduler(node),
-                new ViewMemory(node.settings().tailBytes() / 2),
+                new MemoryBudget(node.settings().tailBytes() / 2),
+                new MemoryBudget(node.settings().tailBytes() / 2),
+                node.getMetrics()
+                        .createCounter(
+                                "shardgate_filter_scanned_keys_total",
+                                "Stored keys that were read for the filter of permanent request IDs"),
                 node.getMetrics()
                         .createCounter(
                                 "shardgate_loaded_record_bytes_total",

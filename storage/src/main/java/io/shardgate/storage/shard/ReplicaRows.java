@@ -12,13 +12,14 @@ record ReplicaRows(
             StoreHandle handle,
             Consumer<byte[]> missListener) {
         ShardTail tail = new ShardTail(context.tailUsage());
+        StoreSnapshots snapshots = new StoreSnapshots(context.node(), handle, tail, store.snapshot());
         ReplicaCache cache = new ReplicaCache(
                 context.cache(),
                 replicaId,
                 store,
+                new AbsenceFilters(context, store, handle, snapshots),
                 new TransactionTable(context.node().environment(), store),
                 missListener);
-        StoreSnapshots snapshots = new StoreSnapshots(context.node(), handle, tail, store.snapshot());
         WriteBack writeBack = new WriteBack(context, handle, tail, snapshots);
         ShardApplier applier = new ShardApplier(
                 tail, cache, context.applyScheduler(), store.snapshot().getSequence(), writeBack::continueWriting);

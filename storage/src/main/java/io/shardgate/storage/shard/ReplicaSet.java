@@ -209,7 +209,7 @@ public final class ReplicaSet {
         int unconvertedCount = 0;
         for (ShardReplica replica : listReplicas()) {
             replica.getRows().writeBack().handleTick();
-            replica.getRows().cache().getRequestIds().removeOldRecords(timeMillis);
+            replica.getRows().cache().getFilters().expiringIds().removeOldRecords(timeMillis);
             unconvertedCount += replica.mayHaveFormat1Rows() ? 1 : 0;
         }
         unconvertedShardCount = unconvertedCount;

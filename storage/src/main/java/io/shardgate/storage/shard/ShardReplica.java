@@ -1,4 +1,6 @@
 package io.shardgate.storage.shard;
+import io.shardgate.core.row.RowChange;
+import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -204,6 +206,19 @@ public final class ShardReplica {
                 this, CachedReader.Purpose.WRITE, appendedSequence, loadedRows, StoreView.MAX_PLAYER_BYTES);
     }
 
+    /** Like {@link #createAppendedReader}, but a page that would be decoded for only this command counts as a miss. */
+    public RecordReader createNonDecodingReader() {
+        return new CachedReader(
+                this, CachedReader.Purpose.WRITE_WITHOUT_DECODING, appendedSequence, null, StoreView.MAX_PLAYER_BYTES);
+    }
+
+    /** Lets the event loop answer a resend of the committed write with {@code changes}. */
+    public void cacheRequestRecords(List<RowChange> changes) {
+        if (!isDamaged() && !isRetired) {
+            getRows().cache().cacheRequestRecords(changes);
+        }
+    }
+
     /** Returns a reader of the committed records for a worker thread, which cancels a command beyond {@code maxBytes}. */
     public StoreView openCommittedView(long maxBytes) {
         return new StoreView(this, committedSequence, 0, maxBytes);
@@ -267,6 +282,7 @@ public final class ShardReplica {
     /** Once the last user has released the store, gives {@code action} the blocking task that closes it. */
     void retireStore(Consumer<Runnable> action) {
         isRetired = true;
+        getRows().cache().getFilters().closeFilters();
         handle.runWhenUnused(() -> {
             isClosed = true;
             getRows().tail().clearWrites();

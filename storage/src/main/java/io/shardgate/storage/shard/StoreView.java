@@ -31,6 +31,9 @@ public final class StoreView implements RecordReader {
 
     private static final int MAX_COPIED_BYTES = 96 << 10;
 
+    /** A page in its cached, compressed form, and its changes that the cache lacks, newest first. */
+    private record CompressedPage(byte[] storedValue, List<TailChange> laterChanges) {}
+
     private final ShardReplica replica;
     private final StoreSnapshots.Shared snapshot;
     private final TailIndex tail;
@@ -47,6 +50,8 @@ public final class StoreView implements RecordReader {
 
     /** Records at {@link #sequence} from the event loop. A null value is an absent row. */
     private final Map<RowKey, @Nullable ByteBuffer> copiedRecords = new HashMap<>();
+    /** The worker moves these to {@link #copiedRecords} when it needs them. */
+    private final Map<RowKey, CompressedPage> compressedPages = new HashMap<>();
 
     private @Nullable CommandTimer timer;
     private @Nullable ConflictDetector conflicts;
@@ -86,7 +91,7 @@ public final class StoreView implements RecordReader {
         for (byte[] requestKey : miss.listAbsentRequestKeys()) {
             // A retry may have been logged since the miss. The filter is not thread-safe, so the worker cannot ask it.
             RowKey rowKey = new RowKey(requestKey);
-            if (!cache.getRequestIds().mayHaveRecord(requestKey, rowKey.hash())) {
+            if (cache.getFilters().isAbsent(requestKey, rowKey.hash())) {
                 loadedRows.addAbsentRow(rowKey);
             }
         }
@@ -194,6 +199,11 @@ public final class StoreView implements RecordReader {
         checkTime();
         RowKey rowKey = new RowKey(key);
         readSet.addRow(rowKey);
+        CompressedPage page = compressedPages.remove(rowKey);
+        if (page != null) {
+            copiedRecords.put(
+                    rowKey, TailChange.applyChanges(loadedRows.decodePage(key, page.storedValue), page.laterChanges));
+        }
         if (copiedRecords.containsKey(rowKey)) {
             return copiedRecords.get(rowKey);
         }
@@ -261,12 +271,28 @@ public final class StoreView implements RecordReader {
         RecordReader reader = new CachedReader(replica, CachedReader.Purpose.COPY, sequence, null, MAX_COPIED_BYTES);
         try {
             for (byte[] key : keys) {
-                byte[] copy = reader.copyRow(key);
-                copiedRecords.put(new RowKey(key), copy == null ? null : ByteBuffer.wrap(copy));
+                RowKey rowKey = new RowKey(key);
+                if (key[0] != RowTables.PAGES || !tryCopyCompressedPage(rowKey)) {
+                    byte[] copy = reader.copyRow(key);
+                    copiedRecords.put(rowKey, copy == null ? null : ByteBuffer.wrap(copy));
+                }
             }
         } catch (CacheMissException e) {
             // The worker reads the remaining rows from the store.
         }
+    }
+
+    private boolean tryCopyCompressedPage(RowKey key) {
+        ReplicaRows rows = replica.getRows();
+        byte[] storedValue = rows.cache().copyCompressedPage(key.bytes(), key.hash());
+        if (storedValue != null) {
+            List<TailChange> changes = tail.listChanges(
+                    key.bytes(), key.hash(), rows.applier().getAppliedSequence(), sequence, next -> next.isApplied);
+            boolean endsWithApplied = !changes.isEmpty() && changes.getLast().isApplied;
+            compressedPages.put(
+                    key, new CompressedPage(storedValue, changes.subList(0, changes.size() - (endsWithApplied ? 1 : 0))));
+        }
+        return storedValue != null;
     }
 
     private ConflictDetector detectConflicts() {

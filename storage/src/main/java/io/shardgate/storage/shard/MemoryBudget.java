@@ -1,10 +1,10 @@
 package io.shardgate.storage.shard;
 
-/** The heap that the many concurrent {@link StoreView}s of ordinary commands share. Thread-safe. */
-final class ViewMemory {
+/** Heap that many users share, such as the {@link StoreView}s of ordinary commands. Thread-safe. */
+final class MemoryBudget {
     private long freeBytes;
 
-    ViewMemory(long limitBytes) {
+    MemoryBudget(long limitBytes) {
         freeBytes = limitBytes;
     }
 
