@@ -72,7 +72,7 @@ class PermanentRequestIdTest {
     void erasureHidesTheCachedReplyOfASlowWrite() {
         sendSlowPayment();
 
-        scenario.runCommand("ERASETAG", scenario.player.hashTag);
+        scenario.runCommand("ERASETAG", key.substring(key.indexOf('{') + 1, key.indexOf('}')));
 
         assertThat(sendPayment(STORED_COUNT + 1).getText()).startsWith("REQIDEXPIRED");
     }
