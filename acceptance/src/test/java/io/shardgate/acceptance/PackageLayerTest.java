@@ -27,7 +27,7 @@ class PackageLayerTest {
             core | file > disk > clock > runtime > message > admin > topology > row, migration > codec
             transport | http > root > security, metrics
             protocol | admission > command > root
-            storage | root > move, scrub, recovery, backup > request > replication > repair > state > shard > cache, log > runtime
+            storage | root > move, scrub, recovery, backup > request > request.read, request.maintenance > request.write > request.transaction, request.stall, request.queue > request.call > replication > repair > state > shard > cache, log > runtime
             disk | root > transfer > store, log > file
             backup      | root > format, backend > store
             commands | root > migration > execution, idempotency, transaction > keyspace

@@ -1,6 +1,7 @@
 package io.shardgate.storage.request;
 
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.WriteResult;
@@ -14,21 +15,44 @@ import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.core.topology.SpaceLevel;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
-import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
-import io.shardgate.storage.request.LargeWriteWindow.Backlog;
+import io.shardgate.storage.request.call.DuplicateRequests;
+import io.shardgate.storage.request.call.RequestPhase;
+import io.shardgate.storage.request.call.Responder;
+import io.shardgate.storage.request.call.StorageRequest;
+import io.shardgate.storage.request.maintenance.PrimaryMaintenance;
+import io.shardgate.storage.request.queue.AdmissionQueue;
+import io.shardgate.storage.request.queue.DominantFlow;
+import io.shardgate.storage.request.queue.HeldCalls;
+import io.shardgate.storage.request.queue.LargeWriteWindow;
+import io.shardgate.storage.request.queue.LargeWriteWindow.Backlog;
+import io.shardgate.storage.request.queue.ReadConfirmations;
+import io.shardgate.storage.request.queue.SizeClass;
+import io.shardgate.storage.request.queue.WorkerQueues;
+import io.shardgate.storage.request.read.AnnouncedFloors;
+import io.shardgate.storage.request.read.ExpiredReads;
+import io.shardgate.storage.request.read.ReadCall;
+import io.shardgate.storage.request.read.ReadExecutor;
+import io.shardgate.storage.request.stall.RequestAges;
+import io.shardgate.storage.request.stall.TransitGuard;
+import io.shardgate.storage.request.stall.UnloggedPlainWrites;
+import io.shardgate.storage.request.transaction.KeyLockWaiters;
+import io.shardgate.storage.request.transaction.TransactionReporter;
+import io.shardgate.storage.request.write.PendingReplies;
+import io.shardgate.storage.request.write.WriteCall;
+import io.shardgate.storage.request.write.WriteContext;
+import io.shardgate.storage.request.write.WriteExecutor;
+import io.shardgate.storage.request.write.WriteLatency;
+import io.shardgate.storage.request.write.WriteLocks;
+import io.shardgate.storage.request.write.WriteMetrics;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
-import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import java.util.Optional;
@@ -36,11 +60,8 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Decides for each router request whether this node executes it, makes it wait or refuses it. */
+/** Passes each router request between the node's queues and executors, as the {@link DispatchRules} decide. */
 public final class RequestHandler {
-    /** Above this utilization of its event loop, a primary leaves the rest to writes. */
-    private static final double PRIMARY_READ_UTILIZATION = 0.85;
-
     // Each batch takes about 1 ms. A commit spans several, and a move waits for commits of less than 7.5 ms.
     private static final int READ_BATCH_SIZE = 256;
     private static final int WRITE_BATCH_SIZE = 64;
@@ -57,11 +78,11 @@ public final class RequestHandler {
     private static final long SWITCHOVER_HOLD_NANOS = PrepareSwitchover.HOLD_MILLIS * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
-    private record Serving(Primary primary, WriteExecutor writes, ShardAccess access) {}
+    private record Serving(Primary primary, WriteExecutor writes, PrimaryMaintenance maintenance, ShardAccess access) {}
 
     private final NodeContext context;
     private final MemberData data;
-    private final RoleManager roles;
+    private final DispatchRules rules;
     private final Responder responder;
     private final AdmissionQueue readQueue;
     private final AdmissionQueue writeQueue;
@@ -92,7 +113,6 @@ public final class RequestHandler {
     public RequestHandler(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
         this.data = data;
-        this.roles = roles;
         this.announcedFloors = new AnnouncedFloors(data);
         this.ages = new RequestAges(context.environment());
         StorageSettings settings = context.settings();
@@ -140,13 +160,14 @@ public final class RequestHandler {
                     largeWrites.endStep(call);
                     lockWaiters.addWaiter(call, lock, call.getWriteRequest().needsSeveralKeys());
                 },
-                this::dispatchWrite);
+                this::dispatchCall);
         this.pendingReplies = new PendingReplies(
                 context.environment(),
                 responder,
                 plainWrites,
                 confirmations,
                 context.settings().tailBytes());
+        this.rules = new DispatchRules(context, data, roles, ages, plainWrites, pendingReplies);
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.expiredReads = new ExpiredReads(
                 context,
@@ -158,7 +179,8 @@ public final class RequestHandler {
     }
 
     public void handleRequest(Peer router, DataRequest request) {
-        StorageRequest call = new StorageRequest(router, request);
+        StorageRequest call =
+                request.requestId() != null ? new WriteCall(router, request) : new ReadCall(router, request);
         call.recordArrival(context.getNanoTime());
         // The node's own writes have no router time.
         if (!call.isWrite() || request.routerTimeMillis() != 0) {
@@ -181,7 +203,7 @@ public final class RequestHandler {
             queueWrite(call, call.readNanos);
         } else if (call.isFresh()) {
             // It enters the queue once it has a read index, because only then does it cost anything.
-            dispatchRead(call);
+            dispatchCall(call);
         } else {
             readQueue.submitCall(call, call.readNanos);
         }
@@ -204,7 +226,10 @@ public final class RequestHandler {
     }
 
     public void startServing(Primary primary, ShardAccess access) {
-        serving = new Serving(primary, new WriteExecutor(writeContext, data, primary, pendingReplies), access);
+        WriteExecutor writes = new WriteExecutor(writeContext, data, primary, pendingReplies);
+        PrimaryMaintenance maintenance =
+                new PrimaryMaintenance(writeContext, data, writes, shard -> mayLogMaintenance(writes, shard));
+        serving = new Serving(primary, writes, maintenance, access);
         expiredReads.setClock(serving.writes().getExpiryClock());
         heldCalls.requestRetry();
     }
@@ -223,7 +248,7 @@ public final class RequestHandler {
     public void warmUpRowFetches(ShardState shard) {
         if (serving != null && !areRowFetchesWarm && !shard.isDamaged()) {
             areRowFetchesWarm = true;
-            for (StorageRequest call : WarmUpCalls.createWrites(shard.getShardId())) {
+            for (WriteCall call : WarmUpCalls.createWrites(shard.getShardId())) {
                 serving.writes().executeWithoutLogging(call, shard.getReplica());
             }
         }
@@ -242,7 +267,7 @@ public final class RequestHandler {
                 && shard.getReplica().getSizeBytes() > context.settings().rowCacheBytes() / 4
                 && !writeContext.workers().isBusy(SizeClass.ORDINARY)) {
             warmUpWriteCount++;
-            StorageRequest call = WarmUpCalls.createSimilarWrite(
+            WriteCall call = WarmUpCalls.createSimilarWrite(
                     ShardWrite.decodePayload(importedWrite),
                     context.clock().getReading().timeMillis());
             serving.writes().executeWithoutLogging(call, shard.getReplica());
@@ -277,7 +302,7 @@ public final class RequestHandler {
     }
 
     public void handleRoleChange() {
-        if (!hasReachablePrimary()) {
+        if (!rules.hasReachablePrimary()) {
             confirmations.removeUnconfirmedCalls().forEach(call -> heldCalls.holdCall(call, RefusalReason.UNAVAILABLE));
         }
         heldCalls.requestRetry();
@@ -315,11 +340,9 @@ public final class RequestHandler {
         duplicateWrites.removeExpired(context.getNanoTime()).forEach(call -> refuseCall(call, RefusalReason.EXPIRED));
     }
 
-    @SuppressWarnings("ReferenceEquality")
     public void freeUnusedRows(ShardState shard) {
-        Serving current = serving;
-        if (current != null) {
-            current.writes().maintainShard(shard, () -> serving == current && mayLogMaintenance(current, shard));
+        if (serving != null) {
+            serving.maintenance().maintainShard(shard);
         }
     }
 
@@ -327,24 +350,22 @@ public final class RequestHandler {
     public OptionalLong findRetentionStartMillis() {
         return serving == null
                 ? OptionalLong.empty()
-                : OptionalLong.of(serving.writes().getRetentionStartMillis());
+                : OptionalLong.of(serving.maintenance().getRetentionStartMillis());
     }
 
     /** Logs the changes that {@code cleanup} returns, unless the shard takes no such entry now. */
-    @SuppressWarnings("ReferenceEquality")
     public void logCleanup(ShardState shard, Function<RecordReader, List<RowChange>> cleanup) {
-        Serving current = serving;
-        if (current != null
-                && shard.getPhase() == ShardPhase.OWNED
-                && context.space().getGroupLevel() != SpaceLevel.FULL) {
-            current.writes()
-                    .getMaintenance()
-                    .logCleanup(shard, () -> serving == current && mayLogMaintenance(current, shard), cleanup);
+        if (serving != null) {
+            serving.maintenance().logCleanup(shard, cleanup);
         }
     }
 
-    /** These entries pass no gate, so they stop once a move has appended its handoff. */
-    private boolean mayLogMaintenance(Serving current, ShardState shard) {
+    /** These entries pass no gate, so they stop once a move has appended its handoff. {@code writes} identifies their term. */
+    private boolean mayLogMaintenance(WriteExecutor writes, ShardState shard) {
+        Serving current = serving;
+        if (current == null || !current.writes().equals(writes)) {
+            return false;
+        }
         WriteGate gate = current.access().findGate(shard.getShardId());
         return shard.getPhase().isOwner()
                 && (gate == null || !gate.isSwitching())
@@ -368,6 +389,9 @@ public final class RequestHandler {
         largeWrites.endStep(call);
         plainWrites.removeWrite(call);
         pendingReplies.discardReply(call);
+        if (call instanceof WriteCall write) {
+            write.releaseChunks();
+        }
     }
 
     private void dispatchCalls(List<StorageRequest> calls) {
@@ -385,83 +409,89 @@ public final class RequestHandler {
     }
 
     private void dispatchCall(StorageRequest call) {
-        if (call.isWrite()) {
-            dispatchWrite(call);
-        } else if (call.isConfirmed) {
-            call.isConfirmed = false;
-            continueConfirmed(call);
+        call.transitionTo(RequestPhase.DISPATCHING);
+        if (call instanceof WriteCall write) {
+            dispatchWrite(write);
         } else {
-            dispatchRead(call);
+            dispatchRead((ReadCall) call);
         }
     }
 
     /** Checks the epoch and the shard's state, and logs the write, without an intervening wait. */
-    private void dispatchWrite(StorageRequest call) {
+    private void dispatchWrite(WriteCall call) {
         largeWrites.endStep(call);
-        DataRequest request = call.request;
-        ShardState shard = data.state().findShard(request.shardId());
-        if (isMovedAway(shard, request)) {
-            responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
-            return;
-        } else if (serving == null) {
-            refuseOrHoldOnNonPrimary(call);
+        ShardState shard = data.state().findShard(call.getShardId());
+        Serving current = serving;
+        if (current == null) {
+            applyDecision(call, rules.decideWriteOnNonPrimary(call, shard));
             return;
         }
-        boolean isActivating = serving.access().isActivating(request.shardId());
-        if (shard == null || !(shard.getPhase().isOwner() || isActivating)) {
-            heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
-            return;
-        }
-        long generation = shard.getRoute().generation() + (isActivating ? 1 : 0);
-        int epochOrder = request.generation() != generation
-                ? Long.compare(request.generation(), generation)
-                : Long.compare(request.term(), data.member().getTerm());
-        WriteGate gate = serving.access().findGate(request.shardId());
-        long nowNanos = context.getNanoTime();
-        if (epochOrder < 0) {
-            responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
-        } else if (request.isPlainWrite() && ages.hasStalled(call, nowNanos)) {
-            responder.sendRefusal(call, RefusalReason.STALLED);
-        } else if (plainWrites.mustRefuseWrite(call, nowNanos)) {
-            responder.sendRefusal(call, RefusalReason.STALLED);
-        } else if (call.needsResend) {
-            // Unlike STALLED, this lets the router's own clock decide whether the write has stalled.
-            responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
-        } else if (call.isExpired(nowNanos)) {
-            responder.sendRefusal(call, RefusalReason.EXPIRED);
-        } else if (epochOrder > 0 || isHoldingWrites() || shard.isSplitAppended()) {
-            heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
-        } else if (shard.isSequenceLost(request.tokenSequence())) {
-            responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (FoldedSequences.getRequiredSequence(request.tokenSequence())
-                > (shard.getRestartSequence() == 0 ? shard.getReplica().getAppendedSequence() : shard.getSequence())) {
-            // A restart skip refuses tokens only once it has committed.
-            confirmations.addCall(call);
-        } else if (context.space().getLevel() == SpaceLevel.FULL
-                && context.space().getGroupLevel() != SpaceLevel.FULL) {
-            // Both followers have space, so the coordinator is about to switch over.
-            heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
-        } else if (!shard.hasTwoCopies() || data.member().isShardContested(shard.getShardId())) {
-            heldCalls.holdCall(call, RefusalReason.DAMAGED);
-        } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {
-            heldCalls.holdCall(call, RefusalReason.OVERLOADED);
-        } else if (lockWaiters.deferPrepare(call, shard) || (isLargeStepDue(call) && !largeWrites.beginStep(call))) {
-            return;
-        } else if (gate == null
-                || gate.admitCall(
-                        call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
-            serving.writes().executeWrite(call, shard);
+        boolean isActivating = current.access().isActivating(call.getShardId());
+        if (applyDecision(call, rules.decideWrite(call, shard, current.primary(), isActivating, isHoldingWrites()))
+                && admitWrite(call, requireNonNull(shard), current)) {
+            current.writes().executeWrite(call, shard);
             lockWaiters.handleWrite(call);
             if (isActivating) {
                 // The write has waited for the handoff already.
-                serving.primary().expediteFlush();
+                current.primary().expediteFlush();
             }
         }
     }
 
-    /** A result from a worker thread ends a step. It is valid only in this event, so it cannot wait. */
-    private boolean isLargeStepDue(StorageRequest call) {
-        return writeContext.isLarge(call) && (call.operation == null || call.operation.getResult() == null);
+    /** Returns false if a reservation, the window of large writes or a move's gate has taken the write over. */
+    private boolean admitWrite(WriteCall call, ShardState shard, Serving current) {
+        boolean isLarge = writeContext.isLarge(call);
+        if (lockWaiters.deferPrepare(call, shard)
+                || (isLarge && !call.hasWorkerResult() && !largeWrites.beginStep(call))) {
+            return false;
+        }
+        WriteGate gate = current.access().findGate(call.getShardId());
+        return gate == null || gate.admitCall(call, isLarge, current.primary().getUncommittedBytes());
+    }
+
+    private void dispatchRead(ReadCall call) {
+        DataRequest request = call.request;
+        ShardState shard = data.state().findShard(request.shardId());
+        boolean isConfirmed = call.isConfirmed;
+        call.isConfirmed = false;
+        if (!isConfirmed) {
+            call.floorSequence = Math.max(request.floorSequence(), announcedFloors.getFloor(request.shardId()));
+        }
+        if (applyDecision(call, isConfirmed ? rules.decideConfirmed(call, shard) : rules.decideRead(call, shard))) {
+            executeRead(call, requireNonNull(shard));
+        }
+    }
+
+    private void executeRead(ReadCall call, ShardState shard) {
+        if (InternalCommands.isPoolRead(call.request.arguments())) {
+            responder.sendReply(call, data.state().getPools().encodeReply(), shard.getSequence(), false);
+        } else {
+            reads.executeRead(call, shard);
+        }
+    }
+
+    private void queueConfirmed(StorageRequest call) {
+        if (call instanceof ReadCall read) {
+            read.isConfirmed = true;
+            read.hasReadIndex = true;
+            readQueue.submitCall(call, context.getNanoTime());
+        } else if (!pendingReplies.sendConfirmedReply(call)
+                && applyDecision(call, rules.decideConfirmed(call, data.state().findShard(call.getShardId())))) {
+            dispatchCall(call);
+        }
+    }
+
+    /** Returns true if the caller must execute {@code call}. */
+    private boolean applyDecision(StorageRequest call, Decision decision) {
+        // A pattern switch would search its cases through a method handle for each request.
+        if (decision instanceof Decision.Refuse refuse) {
+            responder.sendRefusal(call, refuse.reason());
+        } else if (decision instanceof Decision.Hold hold) {
+            heldCalls.holdCall(call, hold.reason());
+        } else if (decision instanceof Decision.Confirm) {
+            confirmations.addCall(call);
+        }
+        return decision instanceof Decision.Execute;
     }
 
     /** A job with a thousand uncommitted writes would make each commit, and so each player's write, several times slower. */
@@ -487,98 +517,5 @@ public final class RequestHandler {
 
     private void refuseCall(StorageRequest call, RefusalReason reason) {
         responder.sendRefusal(call, reason);
-    }
-
-    /** A follower names its primary, unless that primary is gone or older than the router's; then a new one is near. */
-    private void refuseOrHoldOnNonPrimary(StorageRequest call) {
-        if (!data.member().hasJoined()) {
-            responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
-        } else if (roles.getRole() instanceof Follower
-                && hasReachablePrimary()
-                && call.request.term() <= data.member().getTerm()) {
-            responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
-        } else {
-            heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
-        }
-    }
-
-    private void dispatchRead(StorageRequest call) {
-        DataRequest request = call.request;
-        ShardState shard = data.state().findShard(request.shardId());
-        Role role = roles.getRole();
-        call.floorSequence = Math.max(request.floorSequence(), announcedFloors.getFloor(request.shardId()));
-        if (isMovedAway(shard, request)) {
-            responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
-        } else if (!roles.isReadable()) {
-            responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
-        } else if (role instanceof Primary && context.environment().getUtilization() > PRIMARY_READ_UTILIZATION) {
-            responder.sendRefusal(call, RefusalReason.OVERLOADED);
-        } else if (!call.isFresh()
-                && shard != null
-                && shard.getPhase().hasStore()
-                && hasReachedToken(shard, request)
-                && shard.getReplica().getCommittedSequence() >= call.floorSequence) {
-            executeRead(call, shard);
-        } else if (!hasReachablePrimary()) {
-            heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
-        } else if (role instanceof Follower follower && follower.isBehind()) {
-            responder.sendRefusal(call, RefusalReason.BEHIND);
-        } else {
-            confirmations.addCall(call);
-        }
-    }
-
-    private void queueConfirmed(StorageRequest call) {
-        if (!call.isWrite()) {
-            call.isConfirmed = true;
-            call.hasReadIndex = true;
-            readQueue.submitCall(call, context.getNanoTime());
-        } else if (!pendingReplies.sendConfirmedReply(call)) {
-            continueConfirmed(call);
-        }
-    }
-
-    /** Continues a request once the committed state includes everything acknowledged before the request arrived. */
-    private void continueConfirmed(StorageRequest call) {
-        DataRequest request = call.request;
-        ShardState shard = data.state().findShard(request.shardId());
-        if (isMovedAway(shard, request)) {
-            responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
-        } else if (shard == null || !shard.getPhase().isOwner() || !roles.isReadable()) {
-            heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
-        } else if (!hasReachedToken(shard, request)) {
-            responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (call.isWrite()) {
-            dispatchWrite(call);
-        } else {
-            executeRead(call, shard);
-        }
-    }
-
-    private void executeRead(StorageRequest call, ShardState shard) {
-        if (InternalCommands.isPoolRead(call.request.arguments())) {
-            responder.sendReply(call, data.state().getPools().encodeReply(), shard.getSequence(), false);
-        } else if (shard.isSequenceLost(call.request.tokenSequence())) {
-            responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (shard.isDamaged() || shard.isDisputed() || data.member().isShardContested(shard.getShardId())) {
-            responder.sendRefusal(call, RefusalReason.DAMAGED);
-        } else {
-            reads.executeRead(call, shard);
-        }
-    }
-
-    private boolean hasReachablePrimary() {
-        Role role = roles.getRole();
-        return role != null && !(role instanceof Follower follower && follower.isPrimaryDisconnected());
-    }
-
-    /** A copied store may be ahead of the log, but only the log tells whether a forced recovery has skipped the token. */
-    private static boolean hasReachedToken(ShardState shard, DataRequest request) {
-        return shard.getSequence() >= FoldedSequences.getRequiredSequence(request.tokenSequence());
-    }
-
-    /** Returns whether the node knows another owner, of a generation at least as new as the router's. */
-    private static boolean isMovedAway(@Nullable ShardState shard, DataRequest request) {
-        return shard != null && !shard.getPhase().isOwner() && shard.getRoute().generation() >= request.generation();
     }
 }

@@ -11,6 +11,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.request.write.WriteCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ final class WarmUpCalls {
 
     private WarmUpCalls() {}
 
-    static List<StorageRequest> createWrites(int shardId) {
+    static List<WriteCall> createWrites(int shardId) {
         byte[] name = "warm-up".getBytes(US_ASCII);
         byte[][] arguments = {"INCR".getBytes(US_ASCII), name};
         return Stream.generate(() -> createCall(shardId, name, arguments))
@@ -45,7 +46,7 @@ final class WarmUpCalls {
     }
 
     /** Returns a transaction on the first keys that {@code write} has changed, with a request ID of {@code timeMillis}. */
-    static StorageRequest createSimilarWrite(ShardWrite write, long timeMillis) {
+    static WriteCall createSimilarWrite(ShardWrite write, long timeMillis) {
         List<byte[]> arguments = new ArrayList<>(List.of("TXN".getBytes(US_ASCII)));
         String template = STEP_TEMPLATES.get(Math.floorMod(write.sequence(), STEP_TEMPLATES.size()));
         List<byte[]> keys = write.changes().stream()
@@ -70,8 +71,8 @@ final class WarmUpCalls {
                 : createCall(write.shardId(), requestId, arguments.toArray(byte[][]::new));
     }
 
-    private static StorageRequest createCall(int shardId, byte[] requestId, byte[][] arguments) {
-        return new StorageRequest(
+    private static WriteCall createCall(int shardId, byte[] requestId, byte[][] arguments) {
+        return new WriteCall(
                 NO_ROUTER, new DataRequest(0, 0, shardId, 0, 0, DataMessage.NO_SEQUENCE, false, requestId, arguments));
     }
 }

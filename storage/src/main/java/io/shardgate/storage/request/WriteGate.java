@@ -2,6 +2,9 @@ package io.shardgate.storage.request;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.storage.request.call.RequestPhase;
+import io.shardgate.storage.request.call.Responder;
+import io.shardgate.storage.request.call.StorageRequest;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -113,6 +116,7 @@ public final class WriteGate {
         } else if (queuedCalls.size() >= MAX_QUEUED_CALLS) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
         } else {
+            call.transitionTo(RequestPhase.GATED);
             queuedCalls.add(call);
             scheduleRelease();
         }

@@ -1,2 +1,2 @@
-/** Admits, checks and executes the routers' requests, and replies to them. */
+/** Checks the routers' requests, and dispatches them to the queues and executors of the subpackages. */
 package io.shardgate.storage.request;

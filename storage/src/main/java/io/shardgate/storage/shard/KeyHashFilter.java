@@ -70,9 +70,8 @@ final class KeyHashFilter {
     }
 
     private void addLayer() {
-        int wordCount = layers.isEmpty()
-                ? FIRST_WORD_COUNT
-                : lastWordCount * (lastWordCount < FAST_GROWTH_WORD_COUNT ? 4 : 2);
+        int wordCount =
+                layers.isEmpty() ? FIRST_WORD_COUNT : lastWordCount * (lastWordCount < FAST_GROWTH_WORD_COUNT ? 4 : 2);
         long layerBytes = (long) wordCount * Long.BYTES;
         if (!layers.isEmpty()) {
             if (lastWordCount == MAX_WORD_COUNT || !budget.tryReserveBytes(layerBytes)) {

@@ -32,8 +32,8 @@ record OpenedStore(
                     new RequestIdFilter(snapshot, timeMillis, settings.tailBytes() / 4),
                     hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS),
                     hasRows(snapshot, RowTables.DEADLINES),
- hasRows(snapshot, RowTables.PERMANENT_REQUESTS),
- hasRows(snapshot, RowTables.ERASED_TAGS),
+                    hasRows(snapshot, RowTables.PERMANENT_REQUESTS),
+                    hasRows(snapshot, RowTables.ERASED_TAGS),
                     listRows(snapshot, RowTables.TRANSACTIONS));
         } catch (StoreDamageException e) {
             if (snapshot != null) {

@@ -1,6 +1,4 @@
 package io.shardgate.storage.shard;
-import io.shardgate.core.row.RowChange;
-import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,8 +9,10 @@ import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.log.ShardWrite;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

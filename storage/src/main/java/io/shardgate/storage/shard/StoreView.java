@@ -290,7 +290,8 @@ public final class StoreView implements RecordReader {
                     key.bytes(), key.hash(), rows.applier().getAppliedSequence(), sequence, next -> next.isApplied);
             boolean endsWithApplied = !changes.isEmpty() && changes.getLast().isApplied;
             compressedPages.put(
-                    key, new CompressedPage(storedValue, changes.subList(0, changes.size() - (endsWithApplied ? 1 : 0))));
+                    key,
+                    new CompressedPage(storedValue, changes.subList(0, changes.size() - (endsWithApplied ? 1 : 0))));
         }
         return storedValue != null;
     }

@@ -42,7 +42,8 @@ final class TableFilter {
     private boolean isScanStarted;
     private boolean isClosed;
 
-    TableFilter(ReplicaContext context, StoreHandle handle, StoreSnapshots snapshots, byte table, boolean hasStoredRows) {
+    TableFilter(
+            ReplicaContext context, StoreHandle handle, StoreSnapshots snapshots, byte table, boolean hasStoredRows) {
         this.snapshots = snapshots;
         this.context = context;
         this.handle = handle;

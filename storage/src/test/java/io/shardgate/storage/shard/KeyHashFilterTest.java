@@ -19,7 +19,10 @@ class KeyHashFilterTest {
 
         assertThat(new SplittableRandom(1).longs(keyCount).allMatch(filter::mayHaveHash))
                 .isTrue();
-        assertThat((double) new SplittableRandom(2).longs(PROBE_COUNT).filter(filter::mayHaveHash).count())
+        assertThat((double) new SplittableRandom(2)
+                        .longs(PROBE_COUNT)
+                        .filter(filter::mayHaveHash)
+                        .count())
                 .isLessThanOrEqualTo(maxFalsePositiveShare * PROBE_COUNT);
         filter.releaseMemory();
         assertThat(budget.tryReserveBytes(budgetBytes)).isTrue();

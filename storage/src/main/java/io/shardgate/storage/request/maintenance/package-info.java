@@ -1,0 +1,2 @@
+/** The writes that a primary starts by itself. */
+package io.shardgate.storage.request.maintenance;
