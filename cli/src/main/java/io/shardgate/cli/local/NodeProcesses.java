@@ -109,6 +109,10 @@ final class NodeProcesses {
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile);
+        if (node.role() != Role.STORAGE) {
+            // The launcher's value is meant for storage nodes, which alone return the free memory of their arenas.
+            builder.environment().put("MALLOC_ARENA_MAX", "1");
+        }
         return builder.start();
     }
 
