@@ -40,6 +40,8 @@ class FollowerOutageTest {
         for (int index = 0; index < RETRY_COUNT; index++) {
             scenario.runCall("answered-" + index, "INCR", "count");
         }
+        // A follower that lacked the last entry would be excluded, which ends the term.
+        scenario.runForMillis(100);
         List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
         Fault outage = outageStarter.apply(scenario, followers);
         List<Envelope> refusals = scenario.recordMessages(envelope ->
