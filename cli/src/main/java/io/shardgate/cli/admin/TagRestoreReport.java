@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -137,6 +138,7 @@ final class TagRestoreReport implements AutoCloseable {
     private final LineFile laterWrites = new LineFile();
     private final LineFile laterTrades = new LineFile();
     private long laterWriteCount;
+    private @Nullable TradeRange tradeRange;
     private LongPredicate lossFilter = _ -> false;
 
     /** Why later writes may be missing from the lists. */
@@ -153,8 +155,17 @@ final class TagRestoreReport implements AutoCloseable {
             }
             if (write.isTrade()) {
                 laterTrades.addWrite(write.sequence(), json);
+                tradeRange = tradeRange == null
+                        ? new TradeRange(write.sequence(), write.sequence())
+                        : tradeRange.addSequence(write.sequence());
             }
         }
+    }
+
+    /** Returns null if the tag has had no later trade. */
+    @Nullable
+    TradeRange findTradeRange() {
+        return tradeRange;
     }
 
     void addMissingHistory(String cause) {
@@ -177,6 +188,9 @@ final class TagRestoreReport implements AutoCloseable {
                 .put("restoreTime", time.toString())
                 .put("applied", isApplied)
                 .put("laterWriteCount", laterWriteCount);
+        if (tradeRange != null) {
+            scalars.put("laterTradeRange", tradeRange.formatText());
+        }
         if (!missingHistory.isEmpty()) {
             scalars.put("missingHistory", String.join(". Also, ", missingHistory));
         }
@@ -202,9 +216,13 @@ final class TagRestoreReport implements AutoCloseable {
         printSection(
                 output,
                 "Of those, " + laterTrades.lineCount
-                        + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item.",
+                        + " are trades with other hash tags. Undoing one side of a trade duplicates or destroys its item."
+                        + (tradeRange == null || isApplied
+                                ? ""
+                                : " It needs --accept-trades " + tradeRange.formatText()),
                 laterTrades.streamLines(lossFilter),
                 CHANGES_FIELD);
+
         for (String cause : missingHistory) {
             output.write("These lists are incomplete: " + cause + "\n");
         }
