@@ -146,7 +146,6 @@ class DiskSpaceTest {
         }
         scenario.runForMillis(60_000);
 
-        scenario.runUntil(follower::isRunning);
         assertThat(follower.getStatus().lastIndex())
                 .as("the last index of the full follower")
                 .isEqualTo(scenario.getPrimary(0).getStatus().lastIndex());
@@ -242,8 +241,6 @@ class DiskSpaceTest {
             writeUntilSuccess("SET", getKey(index), VALUE);
             scenario.runForMillis(20);
         }
-        // A node without any space exits, and is restarted.
-        scenario.runUntil(follower::isRunning);
         assertThat(follower.getStatus().lastIndex())
                 .isLessThan(scenario.getPrimary(0).getStatus().lastIndex() - 10);
 

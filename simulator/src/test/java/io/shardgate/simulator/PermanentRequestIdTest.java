@@ -62,6 +62,8 @@ class PermanentRequestIdTest {
 
     @Test
     void resendOfASlowWriteNeedsNoWorkerThread() {
+        // The first resend starts the scan of the erased hash tags.
+        sendPayment(1);
         sendSlowPayment();
         scenario.getPrimary(0).getProcess().stallLane(WorkerLane.READ);
 

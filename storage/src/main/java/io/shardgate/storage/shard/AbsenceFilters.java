@@ -12,8 +12,8 @@ record AbsenceFilters(RequestIdFilter expiringIds, TableFilter permanentIds, Tab
     AbsenceFilters(ReplicaContext context, OpenedStore store, StoreHandle handle, StoreSnapshots snapshots) {
         this(
                 store.requestIds(),
-                new TableFilter(context, handle, snapshots, RowTables.PERMANENT_REQUESTS, store.hasPermanentIds()),
-                new TableFilter(context, handle, snapshots, RowTables.ERASED_TAGS, store.hasErasedTags()));
+                new TableFilter(context, handle, snapshots, RowTables.PERMANENT_REQUESTS),
+                new TableFilter(context, handle, snapshots, RowTables.ERASED_TAGS));
     }
 
     /** Returns false for a row of any other table. */

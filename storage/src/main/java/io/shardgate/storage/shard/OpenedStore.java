@@ -18,8 +18,6 @@ record OpenedStore(
         RequestIdFilter requestIds,
         boolean hasFormat1Rows,
         boolean hasDeadlines,
-        boolean hasPermanentIds,
-        boolean hasErasedTags,
         List<RowChange> transactionRows) {
     /** Closes {@code store} if it is damaged. */
     static OpenedStore inspectStore(ShardStore store, StorageSettings settings, long timeMillis) {
@@ -32,8 +30,6 @@ record OpenedStore(
                     new RequestIdFilter(snapshot, timeMillis, settings.tailBytes() / 4),
                     hasRows(snapshot, RowTables.FORMAT_1_HEADS) || hasRows(snapshot, RowTables.FORMAT_1_FIELDS),
                     hasRows(snapshot, RowTables.DEADLINES),
-                    hasRows(snapshot, RowTables.PERMANENT_REQUESTS),
-                    hasRows(snapshot, RowTables.ERASED_TAGS),
                     listRows(snapshot, RowTables.TRANSACTIONS));
         } catch (StoreDamageException e) {
             if (snapshot != null) {

@@ -43,14 +43,14 @@ final class TableFilter {
     private boolean isClosed;
 
     TableFilter(
-            ReplicaContext context, StoreHandle handle, StoreSnapshots snapshots, byte table, boolean hasStoredRows) {
+            ReplicaContext context, StoreHandle handle, StoreSnapshots snapshots, byte table) {
         this.snapshots = snapshots;
         this.context = context;
         this.handle = handle;
         this.table = table;
         keysPerStep = Math.clamp(context.node().settings().rowCacheBytes() >> 14, 2, MAX_KEYS_PER_STEP);
         hashes = new KeyHashFilter(context.filterMemory());
-        unscannedKey = hasStoredRows ? RowTables.createStartKey(table) : null;
+        unscannedKey = RowTables.createStartKey(table);
     }
 
     /** Returns false only if the replica has no row with {@code key}, committed or not. */
