@@ -1,12 +1,11 @@
 package io.shardgate.simulator;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.shardgate.core.message.DataMessage.DataReply;
-import io.shardgate.core.message.Message;
-import java.util.stream.Stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -16,6 +15,7 @@ import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,22 +99,45 @@ class LongCommandTest {
     void retryOfASlowCallEndsAfterOneOfItsKeysHasExpired() {
         scenario.runCommand("SET", "{t}gold", "500", "PX", "1000");
         StorageHost primary = scenario.getPrimary(0);
-        byte[][] arguments = Stream.of(SLOW_READ).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
+        byte[][] arguments =
+                Stream.of(SLOW_READ).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
         long clusterId = scenario.router.getRouter().getClusterId();
         DataRequest read = new DataRequest(
-                1, clusterId, 0, 1, primary.getStatus().term(), 0, false, null, arguments, 0, 0, false, 0, 1_500, 1_500, 0, 0, 0, false, 77);
+                1,
+                clusterId,
+                0,
+                1,
+                primary.getStatus().term(),
+                0,
+                false,
+                null,
+                arguments,
+                0,
+                0,
+                false,
+                0,
+                1_500,
+                1_500,
+                0,
+                0,
+                0,
+                false,
+                77);
         Fault stall = primary.getProcess().stallLane(WorkerLane.READ);
         List<Message> firstAnswers = scenario.sendProbe(primary, read);
         scenario.runForMillis(600);
         stall.endFault();
-        assertThat(((DataReply) scenario.awaitFirst(firstAnswers)).reply()).asString().contains("500");
+        assertThat(((DataReply) scenario.awaitFirst(firstAnswers)).reply())
+                .asString()
+                .contains("500");
         scenario.runForMillis(1_000);
 
         Message answer = scenario.awaitFirst(scenario.sendProbe(primary, read));
 
         assertThat(answer)
                 .isInstanceOfSatisfying(
-                        DataReply.class, reply -> assertThat(reply.reply()).asString().doesNotContain("500"));
+                        DataReply.class,
+                        reply -> assertThat(reply.reply()).asString().doesNotContain("500"));
     }
 
     /** A library of 0.3.0 sends no read ID, so each attempt must see the write before it, and must be answered within the timeout. */

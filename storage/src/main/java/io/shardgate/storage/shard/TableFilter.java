@@ -42,8 +42,7 @@ final class TableFilter {
     private boolean isScanStarted;
     private boolean isClosed;
 
-    TableFilter(
-            ReplicaContext context, StoreHandle handle, StoreSnapshots snapshots, byte table) {
+    TableFilter(ReplicaContext context, StoreHandle handle, StoreSnapshots snapshots, byte table) {
         this.snapshots = snapshots;
         this.context = context;
         this.handle = handle;
