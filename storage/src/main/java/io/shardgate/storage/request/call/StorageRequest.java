@@ -141,7 +141,7 @@ public class StorageRequest {
         if (TrafficClass.BULK.includesFlow(request.flowId()) || TrafficClass.SCAN.includesFlow(request.flowId())) {
             return request.flowId();
         }
-        return request.flowId() ^ ((request.shardId() * 0x9E3779B9 >>> 26) << 2);
+        return request.flowId() ^ (((request.shardId() * 0x9E3779B9) >>> 26) << 2);
     }
 
     /** Returns the part of a flow ID or of a {@link #getQueueId queue ID} that is equal for all shards. */
