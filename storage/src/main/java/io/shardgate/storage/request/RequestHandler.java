@@ -120,7 +120,7 @@ public final class RequestHandler {
                 settings.requestIdRetentionMillis(),
                 new LayoutLimits(settings.getPageBytes(), settings.getChunkBytes()));
         this.largeWrites =
-                new LargeWriteWindow(context.environment(), this::measureBacklog, this::dispatchCall, this::refuseCall);
+                new LargeWriteWindow(context.environment(), settings.getChunkBytes(), new GroupBacklog(), this::dispatchCall, this::refuseCall);
         this.duplicateWrites = new DuplicateRequests(context.getMetrics(), "write");
         this.responder = new Responder(
                 context,
@@ -503,19 +503,19 @@ public final class RequestHandler {
                 && context.environment().getUtilization() > MIN_PACING_UTILIZATION;
     }
 
-    private Backlog measureBacklog() {
-        if (serving == null) {
-            return Backlog.NONE;
-        } else if (data.replicas().isTailAbove(0.5)) {
-            return Backlog.UNAPPLIED;
-        }
-        return serving.primary().getUncommittedBytes()
-                        >= 2L * context.settings().getChunkBytes()
-                ? Backlog.UNCOMMITTED
-                : Backlog.NONE;
-    }
-
     private void refuseCall(StorageRequest call, RefusalReason reason) {
         responder.sendRefusal(call, reason);
+    }
+
+    private final class GroupBacklog implements Backlog {
+        @Override
+        public long getUncommittedBytes() {
+            return serving == null ? 0 : serving.primary().getUncommittedBytes();
+        }
+
+        @Override
+        public boolean areStoresBehind() {
+            return serving != null && data.replicas().isTailAbove(0.5);
+        }
     }
 }

@@ -16,11 +16,17 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Makes large writes wait before the log instead of in it, where every later write would commit behind them. It admits one step
- * of a write at a time: an execution on a worker thread, or one chunk of a long value.
+ * Makes large writes wait before the log instead of in it, where every later write would commit behind them. It admits the steps of a
+ * write, each an execution on a worker thread or one chunk of a long value, while the running steps and the uncommitted entries fit a
+ * budget. A backlog raises that budget, because larger commits carry more bytes each second; see journal/large-writes.md.
  */
 public final class LargeWriteWindow {
-    static final int MAX_RUNNING_STEP_COUNT = 2;
+    /** The budget without a backlog, in chunks. Their commit takes about twice as long as that of a small write. */
+    static final int MIN_BUDGET_CHUNK_COUNT = 4;
+    /** Each waiting write adds a chunk up to this, beyond which the latency of commits would grow more than their throughput. */
+    static final int MAX_BUDGET_CHUNK_COUNT = 16;
+    /** The steps share the permits of the worker threads with cache misses. */
+    static final int MAX_RUNNING_STEP_COUNT = 16;
 
     /** Slow commits may be due to distance, so one step may run in this time whatever is uncommitted. */
     static final long MAX_STEP_INTERVAL_NANOS = 10 * TIME_SLICE_NANOS;
@@ -32,31 +38,34 @@ public final class LargeWriteWindow {
     private static final long PROTECTION_NANOS = 4 * REQUEST_TIMEOUT_NANOS;
 
     /** How far the group is behind the entries that were appended. */
-    public enum Backlog {
-        NONE,
-        UNCOMMITTED,
-        /** The memory that remains for unapplied writes is reserved for small ones. */
-        UNAPPLIED
+    public interface Backlog {
+        long getUncommittedBytes();
+
+        /** Returns whether the memory that remains for unapplied writes is reserved for small ones. */
+        boolean areStoresBehind();
     }
 
     private final Environment environment;
-    private final Supplier<Backlog> backlogGetter;
+    private final int chunkBytes;
+    private final Backlog backlog;
     private final Consumer<StorageRequest> dispatcher;
     private final BiConsumer<StorageRequest, RefusalReason> refuser;
     private final CoalescedTask deferredReleaseTask;
     private final CoalescedTask timedReleaseTask;
     private final FairQueue<StorageRequest> waitingWrites = new FairQueue<>();
     private int runningStepCount;
+    private long runningStepBytes;
     private long lastStepNanos;
     private long lastSmallWriteNanos;
 
     public LargeWriteWindow(
             Environment environment,
-            Supplier<Backlog> backlogGetter,
+            int chunkBytes, Backlog backlog,
             Consumer<StorageRequest> dispatcher,
             BiConsumer<StorageRequest, RefusalReason> refuser) {
         this.environment = environment;
-        this.backlogGetter = backlogGetter;
+        this.chunkBytes = chunkBytes;
+this.backlog = backlog;
         this.dispatcher = dispatcher;
         this.refuser = refuser;
         deferredReleaseTask = new CoalescedTask(environment, this::releaseWrites);
@@ -79,6 +88,7 @@ public final class LargeWriteWindow {
             call.hasPassedWindow = true;
             call.largeWriteStep = LargeWriteStep.RUNNING;
             runningStepCount++;
+runningStepBytes += estimateStepBytes(call);
             lastStepNanos = nowNanos;
             return true;
         }
@@ -93,6 +103,7 @@ public final class LargeWriteWindow {
         if (call.largeWriteStep == LargeWriteStep.RUNNING) {
             call.largeWriteStep = LargeWriteStep.NONE;
             runningStepCount--;
+runningStepBytes -= estimateStepBytes(call);
             scheduleRelease();
         }
     }
@@ -106,19 +117,23 @@ public final class LargeWriteWindow {
     private boolean isOverdue(StorageRequest call, long nowNanos) {
         return call.hasPassedWindow
                 && nowNanos - call.firstStepNanos > MAX_PACING_NANOS
-                && backlogGetter.get() != Backlog.UNAPPLIED;
+                && !backlog.areStoresBehind();
     }
 
     private boolean hasCapacity(long nowNanos) {
         if (nowNanos - lastSmallWriteNanos >= PROTECTION_NANOS) {
             return true;
         }
-        return switch (backlogGetter.get()) {
-            case NONE ->
-                runningStepCount < MAX_RUNNING_STEP_COUNT || nowNanos - lastStepNanos >= MAX_STEP_INTERVAL_NANOS;
-            case UNCOMMITTED -> nowNanos - lastStepNanos >= MAX_STEP_INTERVAL_NANOS;
-            case UNAPPLIED -> false;
-        };
+        long budgetBytes =
+                (long) chunkBytes * Math.min(MIN_BUDGET_CHUNK_COUNT + waitingWrites.getSize(), MAX_BUDGET_CHUNK_COUNT);
+        return !backlog.areStoresBehind()
+                && (nowNanos - lastStepNanos >= MAX_STEP_INTERVAL_NANOS
+                        || (runningStepCount < MAX_RUNNING_STEP_COUNT
+                                && runningStepBytes + backlog.getUncommittedBytes() < budgetBytes));
+    }
+
+    private long estimateStepBytes(StorageRequest call) {
+        return Math.min(call.requestBytes, 2L * chunkBytes);
     }
 
     private void releaseWrites() {

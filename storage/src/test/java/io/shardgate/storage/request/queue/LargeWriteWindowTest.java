@@ -11,12 +11,27 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LargeWriteWindowTest {
+    private static final int CHUNK_BYTES = 1_000;
+    private static final int MAX_BUDGET_BYTES = LargeWriteWindow.MAX_BUDGET_CHUNK_COUNT * CHUNK_BYTES;
+
     private final ManualEventLoop loop = new ManualEventLoop();
     private final List<StorageRequest> startedCalls = new ArrayList<>();
     private final List<StorageRequest> refusedCalls = new ArrayList<>();
-    private Backlog backlog = Backlog.NONE;
+    private long uncommittedBytes;
+    private boolean areStoresBehind;
+    private final Backlog backlog = new Backlog() {
+        @Override
+        public long getUncommittedBytes() {
+            return uncommittedBytes;
+        }
+
+        @Override
+        public boolean areStoresBehind() {
+            return areStoresBehind;
+        }
+    };
     private final LargeWriteWindow window = new LargeWriteWindow(
-            loop.createEnvironment(), () -> backlog, this::dispatchWrite, (call, _) -> refusedCalls.add(call));
+            loop.createEnvironment(), CHUNK_BYTES, backlog, this::dispatchWrite, (call, _) -> refusedCalls.add(call));
 
     @BeforeEach
     void recordSmallWrite() {
@@ -26,29 +41,39 @@ class LargeWriteWindowTest {
     @Test
     void doesNotLimitABulkLoadWithoutSmallWrites() {
         loop.runIteration(6_000);
-        backlog = Backlog.UNCOMMITTED;
+        uncommittedBytes = MAX_BUDGET_BYTES;
         submitWrites(10);
         assertThat(startedCalls).hasSize(10);
     }
 
     @Test
     void startsTheNextWriteOnlyAfterAStepHasEndedAndCommitted() {
-        submitWrites(10);
-        assertThat(startedCalls).hasSize(LargeWriteWindow.MAX_RUNNING_STEP_COUNT);
+        submitWrites(4);
+        runIterations(3);
+        assertThat(startedCalls).hasSize(3);
 
-        backlog = Backlog.UNCOMMITTED;
+        uncommittedBytes = 2 * CHUNK_BYTES;
         window.endStep(startedCalls.getFirst());
         runIterations(3);
-        assertThat(startedCalls).hasSize(LargeWriteWindow.MAX_RUNNING_STEP_COUNT);
+        assertThat(startedCalls).hasSize(3);
 
-        backlog = Backlog.NONE;
+        uncommittedBytes = 0;
         runIterations(3);
-        assertThat(startedCalls).hasSize(LargeWriteWindow.MAX_RUNNING_STEP_COUNT + 1);
+        assertThat(startedCalls).hasSize(4);
+    }
+
+    @Test
+    void backlogRaisesTheBudgetUpToItsLimit() {
+        submitWrites(100);
+
+        runIterations(3);
+
+        assertThat(startedCalls).hasSize(LargeWriteWindow.MAX_BUDGET_CHUNK_COUNT / 2);
     }
 
     @Test
     void keepsAMinimumRateWhileCommitsAreSlow() {
-        backlog = Backlog.UNCOMMITTED;
+        uncommittedBytes = MAX_BUDGET_BYTES;
         submitWrites(100);
         runIterations(151);
         assertThat(startedCalls).hasSize(15);
@@ -56,7 +81,7 @@ class LargeWriteWindowTest {
 
     @Test
     void refusesTheWritesThatCannotStartInTime() {
-        backlog = Backlog.UNAPPLIED;
+        areStoresBehind = true;
         submitWrites(3);
         runIterations(750);
         assertThat(refusedCalls).isEmpty();
@@ -70,6 +95,7 @@ class LargeWriteWindowTest {
         for (int callId = 0; callId < writeCount; callId++) {
             StorageRequest call = new StorageRequest(
                     null, new DataRequest(callId, 1, 0, 1, 1, 0, false, new byte[] {1}, new byte[0][]));
+            call.requestBytes = 10 * CHUNK_BYTES;
             call.recordArrival(loop.nowNanos);
             dispatchWrite(call);
         }
