@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class PermanentRequestIdTest {
     private static final int STORED_COUNT = 300;
 
-    private enum Event {
+    enum Event {
         NONE,
         FAILOVER,
         RESTART,
