@@ -21,7 +21,7 @@ final class TradeSession {
         /** Its {@code CALL} carries one entry and records no participants, so it cannot detect every forced recovery. */
         TOKENS_AND_CALLS,
         /** It sends neither {@code TRANSACTIONS} nor {@code SPLITS}. */
-        RELEASED
+        PLAIN_CALLS
     }
 
     final BitSet seenTrades = new BitSet();
@@ -32,7 +32,7 @@ final class TradeSession {
     private final SeededRandom random;
     private final Client client;
 
-    /** The highest reply of each root shard, which the Java client of release 0.2.0 keeps in place of a token. */
+    /** The highest reply of each root shard, which a plain client keeps in place of a token. */
     private final Map<Integer, Long> sequencesByRootId = new HashMap<>();
 
     private String token = SessionToken.NEW;
@@ -42,7 +42,7 @@ final class TradeSession {
                 random,
                 random.nextBoolean()
                         ? Client.TOKENS
-                        : random.chooseElement(List.of(Client.TOKENS_AND_CALLS, Client.RELEASED)));
+                        : random.chooseElement(List.of(Client.TOKENS_AND_CALLS, Client.PLAIN_CALLS)));
     }
 
     TradeSession(SeededRandom random, Client client) {
@@ -64,7 +64,7 @@ final class TradeSession {
 
     /** {@code requestId} is empty for a read, and {@code home} has the command's first key. */
     void sendCommand(RouterHost router, Player home, String requestId, List<String> command, Consumer<Reply> callback) {
-        if (client == Client.RELEASED) {
+        if (client == Client.PLAIN_CALLS) {
             long sequence = sequencesByRootId.getOrDefault(home.shardId, SessionToken.NO_SEQUENCE);
             RouterConnection.sendCall(
                     router,
