@@ -44,6 +44,7 @@ import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
@@ -77,6 +78,9 @@ import org.slf4j.LoggerFactory;
 final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
 
+    /** Also covers the first writes after a move's switch, for which the followers run cold code. */
+    private static final long THIRD_COPY_EXPEDITION_NANOS = 2 * NodeContext.SECOND;
+
     private record PendingSwitchover(Peer coordinator, String nodeId) {}
 
     private final NodeContext context;
@@ -98,6 +102,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final RecoveryService recovery;
     private final ReceiptService receipts;
     private final BackupService backup;
+    private final FormatLevelGate levelGate;
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
     private final Peer self;
@@ -134,7 +139,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.pools = new PoolUpdater(data, roles);
         this.recovery = new RecoveryService(context, data, roles);
         this.receipts = new ReceiptService(context, data, roles, requests);
-        this.reporter = new StatusReporter(context, data, roles);
+        this.levelGate = new FormatLevelGate(data);
+        this.reporter = new StatusReporter(context, data, roles, levelGate);
         this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
@@ -281,10 +287,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case JoinGrant grant -> roles.handleJoinGrant(grant);
             case JoinRefusal refusal -> handleJoinRefusal(refusal);
             case Fence fence -> roles.handleFence(sender, fence);
-            case Appoint appoint -> roles.handleAppoint(appoint);
+            case Appoint appoint when levelGate.admitAppointment(appoint) -> roles.handleAppoint(appoint);
             case PrepareSwitchover prepare
             when moves != null && prepare.term() == data.member().getTerm() -> {
                 requests.holdWrites();
+                expediteThirdCopy();
                 switchover = new PendingSwitchover(sender, prepare.nodeId());
                 continueSwitchover();
             }
@@ -322,6 +329,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private void adoptFormatLevel(int formatLevel) {
         FormatLevels.checkSupported(
                 "the cluster", formatLevel, context.environment().getMaxFormatLevel());
+        if (levelGate.recordClusterLevel(formatLevel)) {
+            coordinator.requestHeartbeat(true);
+        }
         Primary primary = roles.findServingPrimary();
         if (primary != null) {
             primary.raiseFormatLevel(formatLevel);
@@ -401,6 +411,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                         Math.min(
                                 repairs.getRetainedIndex(),
                                 data.state().getChildStores().getRetainedIndex()));
+        if (context.space().getLevel() == SpaceLevel.NORMAL) {
+            data.log().raiseFormatLevel(data.state().getFormatLevel());
+        }
         if (logRotation.rotateIfDue() && servingPrimary != null) {
             servingPrimary.refreshCommitLatency();
         }
@@ -409,8 +422,19 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         duplicateStateFilesIfDue();
         savedClockHistory.saveIfDue();
         timings.handleTick(isReportDue);
-        if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves()) {
+        boolean hasRunningMoves = hasRunningMoves();
+        if (hasRunningMoves) {
+            expediteThirdCopy();
+        }
+        if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves) {
             ticks.recordActivity();
+        }
+    }
+
+    /** A move or a switchover should not wait for a batch of the third copy, or for a stall of one follower. */
+    private void expediteThirdCopy() {
+        if (roles.getRole() instanceof Primary primary) {
+            primary.expediteThirdCopy(THIRD_COPY_EXPEDITION_NANOS);
         }
     }
 
