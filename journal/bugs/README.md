@@ -313,6 +313,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [One failure at the start of a replacement needed a forced recovery](failure-as-a-replacement-begins.md)
 - [A forced recovery duplicated a traded item, and nothing reported it](half-done-trade-is-not-named.md)
 - [A forced recovery from a clone dropped writes that its holder had logged](clone-missed-writes-with-unsaved-commit.md)
+- [A router followed old coordinators back behind a forced recovery](router-followed-a-map-behind-a-recovery.md)
 - [A forced recovery used a clone without the log beside it](clone-ignored-its-holders-log.md)
 - [A forced recovery dropped the writes that followed a move's switch](handoff-tail-reuses-sequences.md)
 - [No command recovered the last of three hosts](lone-survivor-recovery.md)
@@ -348,6 +349,8 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 
 ## Backup and restore
 
+- [A checkpoint trusted a single store](checkpoint-trusted-one-store.md)
+- [A copy continued a point that listed none of its members](backup-continued-without-proof.md)
 - [A feed's position assumed that the archive never changes](feed-position-assumed-an-order.md)
 - [A player's restore duplicated a traded item, and exited with 0](player-restore-duplicated-a-traded-item.md)
 - [The feed refused its own position after a forced recovery](feed-refuses-position-after-recovery.md)

@@ -105,6 +105,6 @@ Without a process that has seen the later term, the argument therefore holds for
 the two paused members continued, returned the older value to a linearizable read, and acknowledged a write.
 
 **Tests.** `FormerCoordinatorHostsTest` at levels 5 and 4. The safe ways are `deletionOfTheCoordinatorsRecordsStopsAFollowerThatReturnsWithItsOwn`, `twoMembersThatARecoveryHasGivenUpDoNotServeWithoutTheirRecords`,
-and for the copies `primaryThatAnOperatorHasReplacedGainsNoFollower`. `twoMembersThatARecoveryHasGivenUpDoNotServe` and `routerThatHasSeenTheRecoveryRefusesTheFormerRoute` are expected to fail.
+and for the copies `primaryThatAnOperatorHasReplacedGainsNoFollower`. The router's refusal [was built later](router-followed-a-map-behind-a-recovery.md).
 `WitnessedSessionTest`, `MemberContinuityTest` and
 `ExternalEnsembleEpochTest` check the uptime ID, and `metadata_epoch.toml` has nine mutants. `ElectionDuringUpgradeTest.rebootBesideADeadMemberNeedsNoOperator` is expected to fail; the other tests of that class check the safe step and `group resume`.

@@ -34,7 +34,7 @@ public final class ShardDigest {
     /** Adds about {@code maxBytes} further rows of a store's snapshot, and returns whether it has added the last one. */
     public boolean addNextRows(RowReader snapshot, long maxBytes) {
         remainingBytes = maxBytes;
-        snapshot.scanRows(nextKey, END_KEY, this::addRow);
+        snapshot.scanRows(nextKey, END_KEY, this::visitRow);
         return remainingBytes >= 0;
     }
 
@@ -47,7 +47,8 @@ public final class ShardDigest {
         return rowCount;
     }
 
-    private boolean addRow(byte[] key, byte[] storedRow) {
+    /** Adds a row of a caller that scans the snapshot itself, in key order. Returns the row's size. */
+    public int addRow(byte[] key, byte[] storedRow) {
         byte[] value = Records.normalizeRow(key, storedRow);
         hash.update(lengths.putInt(0, key.length)
                 .putInt(Integer.BYTES, value.length)
@@ -55,7 +56,11 @@ public final class ShardDigest {
         hash.update(key);
         hash.update(value);
         rowCount++;
-        remainingBytes -= ROW_COST_BYTES + key.length + value.length;
+        return key.length + value.length;
+    }
+
+    private boolean visitRow(byte[] key, byte[] storedRow) {
+        remainingBytes -= ROW_COST_BYTES + addRow(key, storedRow);
         if (remainingBytes < 0) {
             nextKey = Arrays.copyOf(key, key.length + 1);
         }

@@ -57,7 +57,8 @@ class ArchiveAgeTest {
     @Test
     void erasedValueInASegmentThatSpansACheckpointLeavesWithTheRetention() {
         Fault requestHold = scenario.network.holdMessages(Scenario.hasType(UploadRequest.class));
-        Fault replyHold = scenario.network.holdMessages(Scenario.hasType(UploadReply.class));
+        Fault replyHold = scenario.network.holdMessages(
+                envelope -> envelope.message() instanceof UploadReply reply && !reply.isAwaitingMark());
         scenario.cluster.runCommand(
                 new AdminCommand.StartBackup(SimulatedArchive.URL, 4_000, RETENTION_MILLIS, 1_000_000),
                 AdminResult.Done.class);

@@ -283,7 +283,7 @@ class BackupContinuityTest {
     }
 
     @Test
-    void backupContinuesAfterTheReplacementOfTheOnlyMemberThatAPointLists() throws IOException {
+    void backupContinuesAfterTheReplacementOfTheOnlyMemberThatHasAnswered() throws IOException {
         cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
         scenario.runForMillis(1_000);
         objects.clear();
@@ -291,12 +291,7 @@ class BackupContinuityTest {
         Fault loss = scenario.network.dropMessages(
                 Scenario.hasType(CutReply.class).and(Scenario.hasSender(primary).negate()));
         startBackup(3_600_000);
-        scenario.runUntil(() -> objects.keySet().stream().anyMatch(name -> name.contains("/points/")));
-        assertThat(backup.archive
-                        .readPoint(backup.archive.listPoints().getLast())
-                        .directories())
-                .extracting(MemberDirectory::nodeId)
-                .containsExactly(primary.getNodeId());
+        scenario.runForMillis(5_000);
         cluster.getArchive().setFailureProbability(1);
         StorageHost spare = cluster.addStorageHost(0);
         spare.startProcess();

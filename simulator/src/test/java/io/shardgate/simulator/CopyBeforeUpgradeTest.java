@@ -1,4 +1,11 @@
 package io.shardgate.simulator;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
+import io.shardgate.backup.format.RestorePoint;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,56 +29,52 @@ class CopyBeforeUpgradeTest extends ClusterCopyFixture {
         assertCopyAddsNoTrustedPoint(startBackup());
     }
 
-    @Test
-    @ExpectedFailure("the reasons to suspect the copy's restore point")
-    void copyOfTheEarlierReleaseAddsNoPointThatCountsAsTheOriginals() throws IOException {
-        restartMembers(cluster.listStorageHosts(), false);
-        ClusterArchive archive = startBackup();
-        stopServers();
-        cluster.listStorageHosts().forEach(host -> host.setReportsDirectoryBirthTime(true));
-
-        assertCopyAddsNoTrustedPoint(archive);
-    }
-
-    @Test
-    void backupContinuesThroughARollbackAndAnUpgradeInOtherDirectories() throws IOException {
-        ClusterArchive archive = startBackup();
-        List<StorageHost> hosts = cluster.listStorageHosts();
-
-        restartMembers(hosts, false);
-        assertBackupContinuesAfterARestart(archive);
-
-        hosts.forEach(StorageHost::recreateDataDirectory);
-        for (List<StorageHost> upgradedHosts : List.of(hosts.subList(0, 1), hosts)) {
-            restartMembers(upgradedHosts, true);
-            assertBackupContinuesAfterARestart(archive);
-        }
-    }
-
-    @Test
-    @ExpectedFailure("the original's points after the upgrade")
-    void backupContinuesIfTheOnlyUpgradedMemberGetsANewDirectory() throws IOException {
-        List<StorageHost> hosts = cluster.listStorageHosts();
-        restartMembers(hosts.subList(1, hosts.size()), false);
+    /** Release 0.3.0 listed no directory, and replaced members leave none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pointThatListsNoMemberIsContinuedOnlyAfterARestartOfTheBackup(boolean listsFormerMember) throws IOException {
         ClusterArchive archive = startBackup();
         stopServers();
         PointName lastName = archive.listPoints().getLast();
-        assertThat(archive.readPoint(lastName).directories()).hasSize(1);
+        RestorePoint point = archive.readPoint(lastName);
+        archive.writePoint(
+                lastName,
+                new RestorePoint(
+                        point.backupId(),
+                        point.formatLevel(),
+                        point.pools(),
+                        point.shards(),
+                        point.groups(),
+                        point.regressionNumber(),
+                        point.retention(),
+                        point.differences(),
+                        listsFormerMember ? List.of(new MemberDirectory("replaced", 1)) : List.of()));
 
-        hosts.getFirst().recreateDataDirectory();
-        restartMembers(hosts, true);
-        runForSeconds(15);
+        startServers();
+        runForSeconds(25);
+        assertThat(archive.listPoints()).endsWith(lastName);
+        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("other data directories"));
 
-        assertThat(archive.listPoints(lastName.number() + 1))
-                .as("the original's points after the upgrade")
-                .anyMatch(PointName::isConsistent);
+        cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
+        cluster.runCommand(START, AdminResult.Done.class);
+        runForSeconds(5);
+        assertBackupContinuesAfterARestart(archive);
     }
 
-    /** A member of release 0.3.0 reports no birth time. */
-    private void restartMembers(List<StorageHost> hosts, boolean reportsBirthTime) {
-        stopServers();
-        hosts.forEach(host -> host.setReportsDirectoryBirthTime(reportsBirthTime));
-        startServers();
+    @Test
+    void backupContinuesThroughTheUpgrade() throws IOException {
+        ClusterArchive archive = startBackup();
+        for (Host host : cluster.getHosts()) {
+            host.killProcess();
+            host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED);
+            host.startProcess();
+            cluster.waitUntilHealthy();
+        }
+        cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
+
+        assertBackupContinuesAfterARestart(archive);
+        assertThat(archive.readPoint(archive.listPoints().getLast()).formatLevel())
+                .isEqualTo(FormatLevels.MAX_SUPPORTED);
     }
 
     private void assertCopyAddsNoTrustedPoint(ClusterArchive archive) throws IOException {

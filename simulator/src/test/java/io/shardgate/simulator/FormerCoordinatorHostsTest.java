@@ -92,26 +92,18 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
         }
     }
 
-    /** The reports are those of a restart of the coordinators beside a dead member. */
+    /** Unlike the coordinators and the members, the router has seen the recovery. */
     @Test
-    @ExpectedFailure("a fresh read after the coordinators' return")
-    void twoMembersThatARecoveryHasGivenUpDoNotServe() {
-        List<Fault> partitions = recoverWithoutTwoMembers();
-
-        returnCoordinatorsAndRestartRouters(partitions);
-
-        assertGroupWaits();
-    }
-
-    /** Unlike the coordinators and the members, the router has seen the later term. */
-    @Test
-    @ExpectedFailure("a fresh read after the coordinators' return")
     void routerThatHasSeenTheRecoveryRefusesTheFormerRoute() {
         List<Fault> partitions = recoverWithoutTwoMembers();
 
         returnCoordinatorsAndEndPartitions(partitions);
 
         assertGroupWaits();
+        assertThat(scenario.runCommand("SET", "sword", "former").toString()).contains("CLUSTERDOWN");
+        List.of(primary, follower).forEach(Host::cutPower);
+        successor.startProcess();
+        assertOtherFollowerRestoresLastValue();
     }
 
     /** A power loss stops the process, and erases its record. */

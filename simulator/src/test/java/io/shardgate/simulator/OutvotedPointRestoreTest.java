@@ -33,12 +33,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first restore point has the checkpoint of a wrong store, which a scrub then outvotes. */
+/** The first restore point has the unconfirmed checkpoint of a wrong store, which a scrub then outvotes. */
 class OutvotedPointRestoreTest {
     private static final AdminCommand START =
             new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, 3_600_000, 1_000_000);
 
-    private final Scenario scenario = DamageScenario.createScenario(2, 2, new ScrubSettings(2_000, 1_000));
+    private final Scenario scenario = DamageScenario.createScenario(2, 2, new ScrubSettings(2_000, 1_000), FormatLevels.CONFIRMED_CHECKPOINTS - 1);
     private final StorageHost follower = scenario.getAsyncFollower(0);
     private final ClusterArchive archive = new ClusterArchive(
             scenario.cluster.getArchive(), scenario.cluster.fetchStatus().clusterId());
@@ -93,23 +93,22 @@ class OutvotedPointRestoreTest {
 
     /** The stored settings are those that release 0.3.0 leaves: they lack the archive's URL. */
     @Test
-    @ExpectedFailure("the reasons to suspect the point of an unlisted archive")
-    void differenceMakesThePointsSuspectWhoseBackupAnEarlierReleaseHasStopped() throws IOException {
+    void backupStartMarksThePointsOfAnArchiveThatTheClusterHasNotListed() throws IOException {
         scenario.cluster.getCoordinators().forEach(Host::killProcess);
         Map<String, byte[]> contents =
                 new TreeMap<>(scenario.cluster.getMetadata().copyContents());
         BackupSettings running = StoredMetadata.decodeEntries(contents).backup();
         BackupRecord stopped =
                 new BackupRecord(running.createStopped(running.clusterId(), running.version() + 1, List.of()), 0);
-        contents.put(stopped.getKey(), StoredMetadata.encodeEntry(stopped, FormatLevels.MAX_SUPPORTED));
+        contents.put(stopped.getKey(), StoredMetadata.encodeEntry(stopped, FormatLevels.MIN_RUNNING));
         scenario.cluster.getMetadata().restoreContents(contents);
         scenario.cluster.getCoordinators().forEach(Host::startProcess);
         waitForQuarantine();
         scenario.runForMillis(15_000);
 
-        assertThat(listReasons(firstPoint))
-                .as("the reasons to suspect the point of an unlisted archive")
-                .isNotEmpty();
+        scenario.cluster.runCommand(START, AdminResult.Done.class);
+
+        assertOnlyEarlierPointsAreSuspect();
     }
 
     @Test

@@ -1,4 +1,5 @@
 package io.shardgate.simulator;
+import io.shardgate.core.codec.FormatLevels;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,9 +20,9 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The backup has taken its checkpoint from a wrong store, which a scrub then outvotes. */
+/** Before checkpoints are confirmed, the backup has taken its checkpoint from a wrong store, which a scrub then outvotes. */
 class ScrubbedBackupTest {
-    private final Scenario scenario = DamageScenario.createScenario(1, 1, new ScrubSettings(2_000, 1_000));
+    private final Scenario scenario = DamageScenario.createScenario(1, 1, new ScrubSettings(2_000, 1_000), FormatLevels.CONFIRMED_CHECKPOINTS - 1);
     private final SimulatedCluster cluster = scenario.cluster;
     private final StorageHost follower = scenario.getAsyncFollower(0);
 

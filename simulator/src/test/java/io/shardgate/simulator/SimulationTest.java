@@ -51,6 +51,8 @@ class SimulationTest {
             "archive.unmountedCall",
             "feed.comparedTag",
             "feed.resumption",
+            "feed.checkedPosition",
+            "message.MarkRequest",
             "feed.gap",
             "feed.loss",
             "playerRestore.success",

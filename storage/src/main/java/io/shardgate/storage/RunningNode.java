@@ -493,6 +493,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     }
 
     @Override
+    public void handleCheckpointMark(long markId) {
+        backup.handleCheckpointMark(markId);
+    }
+
+    @Override
     public void handleCommit() {
         context.space().updateLevel(data.replicas().getTailBytes());
         ticks.recordActivity();

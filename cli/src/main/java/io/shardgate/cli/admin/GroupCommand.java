@@ -99,7 +99,8 @@ public final class GroupCommand {
                             names = "--abandon-member",
                             paramLabel = "NODE_ID",
                             split = ",",
-                            description = "Recover without these absent members, whose disks may hold more writes.")
+                            description = "Recover without these absent members, whose disks may hold more writes."
+                                    + " First stop them for good, and delete their continuity records.")
                     @Nullable
                     List<String> memberIds,
             @Option(

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 /** The archive's points, as the elected coordinator reads, extends and expires them. Each new point continues the last one. */
 final class PointCatalog {
     private static final Logger LOGGER = LoggerFactory.getLogger(PointCatalog.class);
+    private static final int MIN_DIRECTORY_COUNT = 2;
     private static final long RETRY_DELAY_MILLIS = 1_000;
     private static final long MAX_EXPIRY_INTERVAL_MILLIS = 600_000;
     private static final long CONFLICT_POLL_INTERVAL_MILLIS = 30_000;
@@ -63,9 +64,6 @@ final class PointCatalog {
 
     /** Those of the members that have answered under these settings, in the order of their last answers. */
     private final SequencedSet<MemberDirectory> directories = new LinkedHashSet<>();
-
-    /** A member of release 0.3.0 has answered under these settings. Its directory may be one of the last point's. */
-    private boolean hasUnidentifiedDirectory;
 
     private List<StoreDifference> knownDifferences = List.of();
     private @Nullable RestorePoint lastPoint;
@@ -179,13 +177,12 @@ final class PointCatalog {
                     + " answer, so this cluster may be a copy. In a copy, run 'backup stop'. In the original, or if the"
                     + " cluster has moved for good, run 'backup stop' and 'backup start'";
         }
-        return "";
+        // The replacement of a single listed member would leave the next coordinator without a proof.
+        return listDirectories().size() < MIN_DIRECTORY_COUNT ? "only one member has answered" : "";
     }
 
     void recordDirectory(@Nullable MemberDirectory directory) {
-        if (directory == null) {
-            hasUnidentifiedDirectory = true;
-        } else {
+        if (directory != null) {
             directories.addLast(directory);
         }
     }
@@ -216,11 +213,9 @@ final class PointCatalog {
         return knownDifferences;
     }
 
-    /** A point tells nothing if all of its members have been replaced. It may list only one. */
+    /** Only a listed directory proves that this cluster has written {@code point}. One of release 0.3.0 lists none. */
     private boolean isOfOtherDirectories(RestorePoint point) {
-        return !hasUnidentifiedDirectory
-                && point.directories().stream().anyMatch(this::isOfMember)
-                && Collections.disjoint(directories, point.directories());
+        return Collections.disjoint(directories, point.directories());
     }
 
     private boolean isOfMember(MemberDirectory directory) {

@@ -53,6 +53,9 @@ public final class FormatLevels {
     /** The first level at which a storage process may host several members. */
     public static final int SHARED_PROCESSES = 6;
 
+    /** The first level at which two members compare the rows of each checkpoint of the backup. */
+    public static final int CONFIRMED_CHECKPOINTS = 6;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

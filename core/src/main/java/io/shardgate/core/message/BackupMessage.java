@@ -38,7 +38,7 @@ public sealed interface BackupMessage extends Message {
      * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has a majority of them
      * @param maxTimeMillis an upper bound of it, or 0
      * @param disputedTimeMillis the latest of the clocks of a primary without such a majority, or 0
-     * @param directory absent if the member runs release 0.3.0
+     
      */
     @Tag(value = 483, level = 4)
     record CutReply(
@@ -111,18 +111,41 @@ public sealed interface BackupMessage extends Message {
     @Tag(1)
     record LogContent(@Tag(1) long firstIndex, @Tag(2) long lastIndex) implements UploadContent {}
 
-    /** The rows of a shard at {@code minSequence} or later, from a member that has committed {@code minIndex}. The upload's ID becomes the checkpoint's. */
+    /**
+     * The rows of a shard at {@code minSequence} or later, from a member that has committed {@code minIndex}. The upload's ID becomes
+     * the checkpoint's.
+     *
+     * @param markId unless it is 0, the member reads the rows at the log entry of that {@link MarkRequest}
+     * @param isDigestOnly the member confirms another's upload, and writes nothing
+     */
     @Tag(2)
     record CheckpointContent(
             @Tag(1) int shardId,
             @Tag(2) long minSequence,
-            @Tag(3) long minIndex) implements UploadContent {}
+            @Tag(3) long minIndex,
+            @Tag(value = 1030, level = 6) long markId,
+            @Tag(value = 1031, level = 6) boolean isDigestOnly)
+            implements UploadContent {
+        public CheckpointContent(int shardId, long minSequence, long minIndex) {
+            this(shardId, minSequence, minIndex, 0, false);
+        }
+
+        public CheckpointContent withMark(long newMarkId, boolean isConfirmation) {
+            return new CheckpointContent(shardId, minSequence, minIndex, newMarkId, isConfirmation);
+        }
+    }
+
+    /** Asks a primary to log the entry at which two members read a checkpoint's rows. */
+    @Tag(value = 1030, level = 6)
+    record MarkRequest(@Tag(1) long markId) implements BackupMessage {}
 
     /**
      * The progress of an upload.
      *
      * @param problem the last failure, or an empty string. A running upload retries
      * @param ranges present once the upload has completed
+     * @param digest that of a completed checkpoint's rows
+     * @param isAwaitingMark the member will read its rows at the entry of a {@link MarkRequest} that follows this reply
      */
     @Tag(value = 485, level = 4)
     record UploadReply(
@@ -130,7 +153,9 @@ public sealed interface BackupMessage extends Message {
             @Tag(2) UploadState state,
             @Tag(3) long objectCount,
             @Tag(4) String problem,
-            @Tag(5) List<UploadedRange> ranges)
+            @Tag(5) List<UploadedRange> ranges,
+            @Tag(1030) long digest,
+            @Tag(1031) boolean isAwaitingMark)
             implements BackupMessage {}
 
     enum UploadState {

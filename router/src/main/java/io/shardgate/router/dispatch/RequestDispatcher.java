@@ -292,6 +292,11 @@ public final class RequestDispatcher {
             return;
         }
         Shard shard = routes.getShard(request.shardId);
+        if (shard.isRouteAbandoned()) {
+            request.delayReason = "the coordinators' route is from before a forced recovery";
+            deferredRequests.holdRequest(request, nowNanos);
+            return;
+        }
         Group group = routes.findGroup(shard.groupId);
         if (group == null) {
             request.delayReason = "the shard's group has no known primary";

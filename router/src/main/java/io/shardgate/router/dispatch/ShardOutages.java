@@ -85,8 +85,9 @@ final class ShardOutages {
 
     /** If this router reaches both the coordinator and the shard's group, a shard without a report is only slow. */
     private boolean canExpectReport(int shardId, long nowNanos) {
-        Group group = routes.findGroup(routes.getShard(shardId).groupId);
-        return reachability.hasCoordinator() && group != null && group.hasAnsweredSince(nowNanos - MIN_OUTAGE_NANOS);
+        Shard shard = routes.getShard(shardId);
+        Group group = routes.findGroup(shard.groupId);
+        return reachability.hasCoordinator() && !shard.isRouteAbandoned() && group != null && group.hasAnsweredSince(nowNanos - MIN_OUTAGE_NANOS);
     }
 
     boolean isShardDown(int shardId) {

@@ -45,6 +45,7 @@ public final class RoutingTable {
     private long clusterId;
     private long streamId;
     private long minRecoveryTimeMillis;
+    private long highestRecoveryTimeMillis;
 
     public RoutingTable(Environment environment) {
         this.environment = environment;
@@ -164,6 +165,7 @@ public final class RoutingTable {
 
     public void setMinRecoveryTimeMillis(long timeMillis) {
         minRecoveryTimeMillis = timeMillis;
+        highestRecoveryTimeMillis = Math.max(highestRecoveryTimeMillis, timeMillis);
     }
 
     /** Returns whether the last map update shows a forced recovery. */
@@ -189,6 +191,10 @@ public final class RoutingTable {
         haveSplitsChanged |=
                 route.isSplit() ? splitShardIds.add(route.shardId()) : splitShardIds.remove(route.shardId());
         foreignStores.recordRouteChange(shard, route);
+        if (isPublished) {
+            boolean lacksRecovery = minRecoveryTimeMillis < highestRecoveryTimeMillis;
+            shard.minGeneration = lacksRecovery ? Math.max(shard.minGeneration, shard.generation) : 0;
+        }
         shard.generation = route.generation();
         shard.groupId = route.groupId();
         shard.streamId = streamId;

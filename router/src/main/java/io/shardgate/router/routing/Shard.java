@@ -9,6 +9,9 @@ public final class Shard {
 
     public int groupId = -1;
 
+    /** The generation from which a map has gone back that lacks a forced recovery which this router has seen, or 0. */
+    long minGeneration;
+
     /** The coordinator's stream during which the route was learned. */
     public long streamId;
 
@@ -22,6 +25,11 @@ public final class Shard {
 
     private @Nullable Node sampledNode;
     private long sampledSequence;
+
+    /** Returns whether the route may lead to members that a forced recovery has given up. No request may use it. */
+    public boolean isRouteAbandoned() {
+        return generation < minGeneration;
+    }
 
     public void countRequest() {
         requestCount++;

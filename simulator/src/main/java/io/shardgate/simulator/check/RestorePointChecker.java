@@ -1,4 +1,12 @@
 package io.shardgate.simulator.check;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Host;
+import java.util.HashSet;
+import java.util.Set;
+import io.shardgate.core.message.BackupMessage.CheckpointContent;
+import io.shardgate.core.message.BackupMessage.UploadState;
+import io.shardgate.core.message.BackupMessage.UploadReply;
+import io.shardgate.core.message.BackupMessage.UploadRequest;
 
 import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.ClusterArchive;
@@ -37,6 +45,12 @@ public final class RestorePointChecker implements NetworkObserver {
 
     private final Map<ChainId, Long> restoredDigests = new HashMap<>();
 
+    /** The mark of each upload of a checkpoint that a second member must confirm. */
+    private final Map<Long, Long> markIdsByUploadId = new HashMap<>();
+
+    /** For each mark, the members that had an altered store when they completed their part. */
+    private final Map<Long, Set<Host>> alteredHostsByMarkId = new HashMap<>();
+
     private long consistentPointCount;
 
     public RestorePointChecker(SimulatedCluster cluster, ShardChecker shards) {
@@ -52,7 +66,19 @@ public final class RestorePointChecker implements NetworkObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (envelope.message() instanceof Append append) {
+        if (envelope.message() instanceof UploadRequest request
+                && request.content() instanceof CheckpointContent content
+                && content.markId() != 0) {
+            markIdsByUploadId.put(request.uploadId(), content.markId());
+        } else if (envelope.message() instanceof UploadReply reply
+                && reply.state() == UploadState.COMPLETED
+                && markIdsByUploadId.containsKey(reply.uploadId())
+                && envelope.sender() instanceof StorageHost host
+                && !host.getImage().listAlteredStores().isEmpty()) {
+            alteredHostsByMarkId
+                    .computeIfAbsent(markIdsByUploadId.get(reply.uploadId()), _ -> new HashSet<>())
+                    .add(host);
+        } else if (envelope.message() instanceof Append append) {
             for (LogEntry entry : append.entries()) {
                 if (ShardWrite.isWrite(entry.payload())) {
                     WriteId write = new WriteId(
@@ -103,6 +129,7 @@ public final class RestorePointChecker implements NetworkObserver {
                         "RestoredRows", name + " restores other rows than the stores had: " + chain);
             }
             restoredDigests.put(new ChainId(name, chain.shardId()), digest);
+            checkConfirmation(name, new ChainReader(archive, chain));
         }
         if (isNew) {
             cluster.getContext().recordEvent("backup.point." + name.kind(), name.formatName());
@@ -110,6 +137,16 @@ public final class RestorePointChecker implements NetworkObserver {
                 consistentPointCount++;
                 chains.forEach(chain -> checkDependencies(name, chain, chains));
             }
+        }
+    }
+
+    private void checkConfirmation(PointName name, ChainReader reader) throws IOException {
+        Long markId = markIdsByUploadId.get(reader.getCheckpointName().checkpointId());
+        if (markId != null
+                && alteredHostsByMarkId.getOrDefault(markId, Set.of()).size() == 1
+                && ArchiveReplay.hasAlteredCheckpoint(reader)) {
+            throw new InvariantViolation(
+                    "ConfirmedCheckpoint", name + " has the rows of a single altered store: " + reader.chain());
         }
     }
 

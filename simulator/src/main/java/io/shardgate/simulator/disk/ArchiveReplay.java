@@ -27,12 +27,24 @@ public final class ArchiveReplay {
         return RecordReader.wrapRows(rows);
     }
 
-    private static NavigableMap<Long, Long> replayChain(ChainReader reader, Rows rows) throws IOException {
+    /** Returns whether the checkpoint is of a store that {@link DiskHost#alterStore} has changed, which no digest here shows. */
+    public static boolean hasAlteredCheckpoint(ChainReader reader) throws IOException {
+        Rows rows = new Rows();
+        readCheckpoint(reader, rows);
+        return rows.hasExtraRow();
+    }
+
+    private static void readCheckpoint(ChainReader reader, Rows rows) throws IOException {
         CheckpointName checkpoint = reader.getCheckpointName();
         int partCount = reader.archive().readIndex(checkpoint).firstKeys().size();
         for (int partIndex = 0; partIndex < partCount; partIndex++) {
             rows.applyBatch(reader.archive().readPart(checkpoint, partIndex), 0);
         }
+    }
+
+    private static NavigableMap<Long, Long> replayChain(ChainReader reader, Rows rows) throws IOException {
+        CheckpointName checkpoint = reader.getCheckpointName();
+        readCheckpoint(reader, rows);
         if (rows.hasExtraRow()) {
             rows.putExtraRow((byte) 0);
         }

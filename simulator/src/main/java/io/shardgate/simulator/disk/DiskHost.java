@@ -36,7 +36,7 @@ public abstract class DiskHost extends Host {
     long sentCheckpointBytes;
     long storePaddingBytes;
     long directoryBirthTimeNanos;
-    boolean reportsDirectoryBirthTime = true;
+    
     boolean isCorrupt;
     IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;
@@ -87,10 +87,6 @@ public abstract class DiskHost extends Host {
     public final void returnToFormerDataDirectory() {
         killProcess();
         directoryBirthTimeNanos--;
-    }
-
-    public final void setReportsDirectoryBirthTime(boolean reportsDirectoryBirthTime) {
-        this.reportsDirectoryBirthTime = reportsDirectoryBirthTime;
     }
 
     private void clearRecords() {

@@ -59,7 +59,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public long getDirectoryBirthTimeNanos() {
-        return host.reportsDirectoryBirthTime ? host.directoryBirthTimeNanos : 0;
+        return host.directoryBirthTimeNanos;
     }
 
     @Override

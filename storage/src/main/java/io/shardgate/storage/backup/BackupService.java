@@ -1,4 +1,8 @@
 package io.shardgate.storage.backup;
+import io.shardgate.storage.replication.Primary;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.core.message.BackupMessage.MarkRequest;
+import io.shardgate.core.codec.FormatLevels;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -31,12 +35,14 @@ public final class BackupService {
     private static final long NOTICE_TIMEOUT_NANOS = 3 * SECOND;
 
     private final UploadContext context;
+    private final RoleManager roles;
     private final CutResponder cuts;
     private final MemberDownload download;
     private final Consumer<Message> coordinator;
     private final SavedBackupSettings saved;
     private long archivedIndex;
     private long reportDeadlineNanos;
+    private long loggedMarkId;
     private @Nullable Upload logUpload;
     private @Nullable Upload checkpointUpload;
 
@@ -53,6 +59,7 @@ public final class BackupService {
                 new CommitTimes(node),
                 node.getMetrics()
                         .createCounter("shardgate_backup_bytes_total", "Writes and rows uploaded, before compression"));
+        this.roles = roles;
         this.cuts = new CutResponder(node, data, roles);
         this.download = new MemberDownload(node, data, stores);
         this.coordinator = coordinator;
@@ -74,6 +81,7 @@ public final class BackupService {
                 cuts.handleRequest(sender, request, moves);
             }
             case UploadRequest request -> handleUploadRequest(sender, request);
+            case MarkRequest(long markId) -> logMark(markId);
             case DownloadRequest request
             when request.clusterId() == context.data().member().getClusterId() ->
                 download.handleRequest(sender, request);
@@ -95,11 +103,27 @@ public final class BackupService {
         }
     }
 
+    public void handleCheckpointMark(long markId) {
+        if (checkpointUpload instanceof CheckpointUpload upload) {
+            upload.handleMark(markId);
+        }
+    }
+
     public void handleTick() {
         context.commitTimes().discardBefore(getRetainedIndex());
         if (context.node().getNanoTime() - reportDeadlineNanos > 0) {
             reportDeadlineNanos = context.node().getNanoTime() + SECOND;
             reportSettings(coordinator);
+        }
+    }
+
+    private void logMark(long markId) {
+        Primary primary = roles.findServingPrimary();
+        if (primary != null
+                && markId != loggedMarkId
+                && context.data().state().getFormatLevel() >= FormatLevels.CONFIRMED_CHECKPOINTS) {
+            loggedMarkId = markId;
+            primary.appendControlEntry(new ControlEntry.CheckpointMark(markId));
         }
     }
 

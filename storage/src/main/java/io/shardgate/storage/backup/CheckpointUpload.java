@@ -1,4 +1,5 @@
 package io.shardgate.storage.backup;
+import io.shardgate.commands.ShardDigest;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
@@ -20,7 +21,10 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Uploads the rows of one snapshot of a shard in paced parts, and then their index. A disputed or damaged store completes none. */
+/**
+ * Uploads the rows of one snapshot of a shard in paced parts, and then their index. A member that confirms another's upload only
+ * computes their digest. A disputed or damaged store completes neither.
+ */
 final class CheckpointUpload extends Upload {
     private static final int CHUNKS_PER_PART = 32;
     private static final int ROW_OVERHEAD_BYTES = 64;
@@ -30,7 +34,7 @@ final class CheckpointUpload extends Upload {
 
     private record Source(ShardReplica replica, StoreSnapshot snapshot, CheckpointName name) {}
 
-    private static final class Part implements RowVisitor {
+    private final class Part implements RowVisitor {
         final List<RowChange> rows = new ArrayList<>();
         final long maxBytes;
         long byteCount;
@@ -41,6 +45,7 @@ final class CheckpointUpload extends Upload {
 
         @Override
         public boolean visitRow(byte[] key, byte[] value) {
+            digester.addRow(key, value);
             rows.add(RowChange.createChange(key, value));
             byteCount += key.length + value.length;
             return byteCount + (long) ROW_OVERHEAD_BYTES * rows.size() < maxBytes;
@@ -49,6 +54,9 @@ final class CheckpointUpload extends Upload {
 
     private final CheckpointContent content;
     private final List<byte[]> firstKeys = new ArrayList<>();
+    private final ShardDigest digester = new ShardDigest();
+    private long digest;
+    private boolean isAwaitingMark;
     private @Nullable Source openSource;
     private boolean isReading;
     private long byteCount;
@@ -69,23 +77,42 @@ final class CheckpointUpload extends Upload {
         } else if (replica.getCommittedSequence() < content.minSequence()
                 || context.data().state().getCommitIndex() < content.minIndex()) {
             waitForCommit();
+        } else if (content.markId() == 0) {
+            openSnapshot(replica);
         } else {
-            replica.retainStore();
-            replica.openSnapshot(opened -> opened.ifPresentOrElse(
-                    snapshot -> {
-                        Source source = new Source(
-                                replica,
-                                snapshot,
-                                new CheckpointName(content.shardId(), snapshot.getSequence(), getUploadId()));
-                        openSource = source;
-                        watchStore(source);
-                        readPart(source, new byte[] {0});
-                    },
-                    () -> {
-                        replica.releaseStore();
-                        failWithoutStore();
-                    }));
+            isAwaitingMark = true;
+            sendReply();
+            watchMark();
         }
+    }
+
+    /** Runs when a mark takes effect, before any later entry does. */
+    void handleMark(long markId) {
+        if (!isAwaitingMark() || markId != content.markId()) {
+            return;
+        }
+        isAwaitingMark = false;
+        ShardReplica replica = findIntactReplica();
+        if (!checkMember() || replica == null || replica.getCommittedSequence() < content.minSequence()) {
+            failWithoutStore();
+        } else {
+            openSnapshot(replica);
+        }
+    }
+
+    @Override
+    long getDigest() {
+        return digest;
+    }
+
+    @Override
+    boolean isAwaitingMark() {
+        return isAwaitingMark && isRunning();
+    }
+
+    @Override
+    boolean needsArchive() {
+        return !content.isDigestOnly();
     }
 
     @Override
@@ -96,6 +123,31 @@ final class CheckpointUpload extends Upload {
             context.node()
                     .runBlocking(WorkerLane.READ, source.snapshot()::closeSnapshot, source.replica()::releaseStore);
         }
+    }
+
+    /** The mark may be lost with its term. */
+    private void watchMark() {
+        if (isAwaitingMark && checkMember()) {
+            scheduleStep(RETRY_DELAY_NANOS, this::watchMark);
+        }
+    }
+
+    private void openSnapshot(ShardReplica replica) {
+        replica.retainStore();
+        replica.openSnapshot(opened -> opened.ifPresentOrElse(
+                snapshot -> {
+                    Source source = new Source(
+                            replica,
+                            snapshot,
+                            new CheckpointName(content.shardId(), snapshot.getSequence(), getUploadId()));
+                    openSource = source;
+                    watchStore(source);
+                    readPart(source, new byte[] {0});
+                },
+                () -> {
+                    replica.releaseStore();
+                    failWithoutStore();
+                }));
     }
 
     /** The snapshot keeps the store open, and a repair or a move must not wait for the archive. */
@@ -139,7 +191,12 @@ final class CheckpointUpload extends Upload {
     private void writePart(Source source, Part part, long startNanos) {
         CheckpointName name = source.name();
         if (part.rows.isEmpty()) {
-            writeIndex(name);
+            digest = digester.finishDigest();
+            if (content.isDigestOnly()) {
+                completeCheckpoint(name);
+            } else {
+                writeIndex(name);
+            }
             return;
         }
         int partIndex = firstKeys.size();
@@ -148,11 +205,14 @@ final class CheckpointUpload extends Upload {
         byte[] nextKey = RowTables.createSuccessor(part.rows.getLast().key());
         long nextNanos =
                 startNanos + part.byteCount * SECOND / request.settings().checkpointBytesPerSecond();
-        writeObject(
-                archive -> archive.writePart(name, partIndex, part.rows),
-                part.byteCount,
-                () -> scheduleStep(
-                        Math.max(0, nextNanos - context.node().getNanoTime()), () -> readPart(source, nextKey)));
+        Runnable nextRead = () ->
+                scheduleStep(Math.max(0, nextNanos - context.node().getNanoTime()), () -> readPart(source, nextKey));
+        if (content.isDigestOnly()) {
+            countProgress();
+            nextRead.run();
+        } else {
+            writeObject(archive -> archive.writePart(name, partIndex, part.rows), part.byteCount, nextRead);
+        }
     }
 
     /** An archive that has returned to an earlier state during the upload may have the last point, but not the first parts. */
@@ -165,12 +225,15 @@ final class CheckpointUpload extends Upload {
                 0,
                 () -> {
                     if (hasAllParts) {
-                        completeUpload(List.of(
-                                new UploadedRange(name.shardId(), name.sequence(), name.sequence(), byteCount)));
+                        completeCheckpoint(name);
                     } else {
                         failUpload("the archive has lost a part of the checkpoint of shardId=" + name.shardId());
                     }
                 });
+    }
+
+    private void completeCheckpoint(CheckpointName name) {
+        completeUpload(List.of(new UploadedRange(name.shardId(), name.sequence(), name.sequence(), byteCount)));
     }
 
     private @Nullable ShardReplica findIntactReplica() {

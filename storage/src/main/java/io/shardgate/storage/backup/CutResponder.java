@@ -83,7 +83,7 @@ final class CutResponder {
                 disputedTimeMillis = Math.max(time.latestMillis(), time.deadlineBaseMillis()) + ageMillis;
             }
         }
-        long birthTimeNanos = context.disk().getDirectoryBirthTimeNanos();
+        
         return new CutReply(
                 request.requestId(),
                 data.member().getGroupId(),
@@ -93,7 +93,7 @@ final class CutResponder {
                 minTimeMillis,
                 maxTimeMillis,
                 disputedTimeMillis,
-                birthTimeNanos == 0 ? null : new MemberDirectory(data.member().getNodeId(), birthTimeNanos));
+                new MemberDirectory(data.member().getNodeId(), context.disk().getDirectoryBirthTimeNanos()));
     }
 
     private void releaseCommits() {

@@ -57,8 +57,24 @@ abstract class Upload {
     /** Runs once, when the upload has ended in any way. */
     void releaseResources() {}
 
+    long getDigest() {
+        return 0;
+    }
+
+    boolean isAwaitingMark() {
+        return false;
+    }
+
+    boolean needsArchive() {
+        return true;
+    }
+
     final void startUpload() {
         checkPolls();
+        if (!needsArchive()) {
+            readContent();
+            return;
+        }
         callArchive(this::openArchive, opened -> {
             archive = opened;
             readContent();
@@ -107,10 +123,14 @@ abstract class Upload {
                     return true;
                 },
                 _ -> {
-                    objectCount++;
+                    countProgress();
                     context.byteCounter().accept(byteCount);
                     callback.run();
                 });
+    }
+
+    final void countProgress() {
+        objectCount++;
     }
 
     final void scheduleStep(long delayNanos, Runnable step) {
@@ -176,7 +196,7 @@ abstract class Upload {
                 });
     }
 
-    private void sendReply() {
-        requester.sendMessage(new UploadReply(request.uploadId(), state, objectCount, problem, ranges));
+    final void sendReply() {
+        requester.sendMessage(new UploadReply(request.uploadId(), state, objectCount, problem, ranges, getDigest(), isAwaitingMark()));
     }
 }

@@ -106,6 +106,10 @@ public sealed interface ControlEntry {
     record DroppedShard(
             @Tag(1) ShardRoute route, @Tag(2) @Nullable GroupRoute owner) {}
 
+    /** The members that a backup has asked for a checkpoint with this {@code markId} read its shard as it is at this entry. */
+    @Tag(value = 1030, level = 6)
+    record CheckpointMark(@Tag(1) long markId) implements ControlEntry {}
+
     /** A step of one shard's scrub. */
     sealed interface ScrubEntry extends ControlEntry {
         int shardId();

@@ -50,6 +50,9 @@ public final class GroupState {
         /** Runs when {@code entry} takes effect, before later entries do. */
         void handleScrubEntry(ShardState shard, ControlEntry.ScrubEntry entry);
 
+        /** Runs when a {@link ControlEntry.CheckpointMark} takes effect, before later entries do. */
+        void handleCheckpointMark(long markId);
+
         /** Runs after the commit index has advanced. */
         void handleCommit();
     }
@@ -333,6 +336,7 @@ public final class GroupState {
             }
             case FormatLevelRaise entry -> raiseFormatLevel(entry.formatLevel());
             case RecoveryBegin entry -> commitRecovery(entry, term);
+            case ControlEntry.CheckpointMark(long markId) -> listener.handleCheckpointMark(markId);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
             case ControlEntry.DisputeDecision entry -> {
                 ShardState shard = getShard(entry.shardId());
