@@ -144,6 +144,20 @@ class MoveLivenessTest {
         assertThat(fetchMove().reason()).contains("exceed the target's import rate");
     }
 
+    /** The backlog shrinks in every interval of 20 s, but never to the size of a handoff. */
+    @Test
+    void moveWhoseBacklogOscillatesAborts() {
+        delayTargetSyncs(400);
+        scenario.startMove(0, 1);
+        sendWrites(40_000, 10, 3_000);
+        for (int step = 0; step < 80 && !fetchMove().hasEnded(); step++) {
+            sendWrites(fetchMove().backlogBytes() < 5_000_000 ? 160_000 : 100, 10, 500);
+        }
+
+        assertThat(fetchMove().phase()).isEqualTo(Phase.ABORTED);
+        assertThat(fetchMove().reason()).startsWith("the catch-up has not ended within 30 s");
+    }
+
     @Test
     void refusingThrottleSoonReleasesAnOpenLoop() {
         HotShardLoad load = new HotShardLoad(scenario, 0, 1_000);

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,31 @@ class ResumedTransferTest {
 
         source.messageFilter = message -> message;
         waitForState(relayCopy.resumeCopy(location, 0), State.COMPLETED);
+
+        assertInstalls(copy, ROW_COUNT);
+    }
+
+    @Test
+    void relaysChunksFromMemory() throws Exception {
+        CompletableFuture<Void> sourceRelease = new CompletableFuture<>();
+        CompletableFuture<Void> targetRelease = new CompletableFuture<>();
+        source.messageFilter = message -> {
+            if (message instanceof ChunkRequest) {
+                sourceRelease.join();
+            }
+            return message;
+        };
+        target.messageFilter = message -> {
+            sourceRelease.complete(null);
+            targetRelease.join();
+            return message;
+        };
+        CheckpointCopy relayCopy = relay.disk.startCopy(location, 0);
+        CheckpointCopy copy = target.disk.startCopy(relay.resolveLocation(location), 0);
+        waitForState(relayCopy, State.COMPLETED);
+        invertByte(findLargestTable(relay), PREFIX_BYTES);
+
+        targetRelease.complete(null);
 
         assertInstalls(copy, ROW_COUNT);
     }
