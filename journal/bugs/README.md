@@ -314,6 +314,7 @@ Each entry records one bug: how it was found, its cause, and the fixes that were
 - [A forced recovery duplicated a traded item, and nothing reported it](half-done-trade-is-not-named.md)
 - [A forced recovery from a clone dropped writes that its holder had logged](clone-missed-writes-with-unsaved-commit.md)
 - [A router followed old coordinators back behind a forced recovery](router-followed-a-map-behind-a-recovery.md)
+- [A forced recovery ignored the log of a member that old metadata lacked](recovery-ignored-an-unlisted-members-log.md)
 - [A forced recovery used a clone without the log beside it](clone-ignored-its-holders-log.md)
 - [A forced recovery dropped the writes that followed a move's switch](handoff-tail-reuses-sequences.md)
 - [No command recovered the last of three hosts](lone-survivor-recovery.md)

@@ -1,4 +1,5 @@
 package io.shardgate.backup;
+import io.shardgate.backup.format.DamagedArchiveException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -187,7 +188,8 @@ class WriteFeedTest implements WriteFeed.Listener {
             store.remainingCallCount = callIndex;
             try {
                 readPoint(feed, point);
-            } catch (IOException _) {
+            } catch (IOException e) {
+                assertThat(e).isNotInstanceOf(DamagedArchiveException.class);
                 readPoint(feed, point);
             }
 

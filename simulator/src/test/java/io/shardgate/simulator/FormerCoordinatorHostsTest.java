@@ -1,4 +1,5 @@
 package io.shardgate.simulator;
+import io.shardgate.simulator.cluster.Reply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,10 +100,23 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
 
         returnCoordinatorsAndEndPartitions(partitions);
 
-        assertGroupWaits();
-        assertThat(scenario.runCommand("SET", "sword", "former").toString()).contains("CLUSTERDOWN");
+        scenario.runForMillis(30_000);
+        assertThat(List.of(scenario.runCall("", "GET", "sword"), scenario.runCall("order-1", "SET", "sword", "former")))
+                .allSatisfy(reply -> assertThat(reply.toString()).contains("TRYAGAIN", "before a forced recovery"));
+        List<Reply> orderedReplies = scenario.startPipeline("GET sword");
+        assertThat(scenario.awaitFirst(orderedReplies).toString()).contains("CLUSTERDOWN");
+    }
+
+    @Test
+    void routerThatHasSeenTheRecoveryContinuesOnceTheCoordinatorsLearnIt() {
+        List<Fault> partitions = recoverWithoutTwoMembers();
         List.of(primary, follower).forEach(Host::cutPower);
+        returnCoordinatorsAndEndPartitions(partitions);
+        scenario.runForMillis(10_000);
+        assertThat(scenario.runCall("", "GET", "sword").toString()).contains("before a forced recovery");
+
         successor.startProcess();
+
         assertOtherFollowerRestoresLastValue();
     }
 

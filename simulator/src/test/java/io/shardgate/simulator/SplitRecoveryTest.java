@@ -196,9 +196,11 @@ class SplitRecoveryTest extends SplitFixture {
         scenario.runUntil(() -> fetchShardIds().contains(UPPER_ID));
         copyLogTo(oldImage);
         survivor.replaceImage(oldImage);
+        loseOtherDisks(survivor, () -> {});
 
-        recoverFrom(survivor, () -> {});
-
+        // Another primary would get no more than the holder reports.
+        assertThat(fetchPreview(0).shards()).map(shard -> shard.sequence()).containsExactly(3L, 3L);
+        runRecovery(new AdminCommand.RecoverGroup(0));
         assertThat(readKey(token, UPPER_KEY).toString()).endsWith(", 3]");
     }
 

@@ -1,4 +1,5 @@
 package io.shardgate.simulator;
+import io.shardgate.core.message.ReplicationMessage.Append;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -168,10 +169,17 @@ class UnattendedResumeTest {
         scenario.runForMillis(30_000);
     }
 
-    @Test
-    void forcedRecoveryKeepsTheWritesOfDisksThatOldMetadataLacks() {
+    /** Only the member that the metadata does not list has the write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedRecoveryKeepsTheWritesOfDisksThatOldMetadataLacks(boolean isReplacedDiskLost) {
         restoreMetadataThatLacksBothRemainingDisks();
         assertThat(scenario.fetchGroup(0).problem()).contains("group recover").doesNotContain("group resume");
+        if (isReplacedDiskLost) {
+            primary.replaceImage(new DiskImage());
+            primary.startProcess();
+            scenario.runForMillis(10_000);
+        }
 
         scenario.cluster.runCommand(new RecoverGroup(0), AdminResult.Done.class);
 
@@ -225,10 +233,10 @@ class UnattendedResumeTest {
         follower.replaceImage(new DiskImage());
         follower.startProcess();
         scenario.runForMillis(5_000);
+        Fault lag = scenario.network.dropMessages(Scenario.hasType(Append.class).and(Scenario.hasReceiver(follower)));
         assertThat(scenario.runCommand("SET", "key", "value")).hasToString("OK");
-        scenario.runUntil(
-                () -> follower.getImage().getLastLogIndex() == spare.getImage().getLastLogIndex());
         scenario.cluster.getHosts().forEach(Host::cutPower);
+        lag.endFault();
         otherFollower.replaceImage(new DiskImage());
         scenario.cluster.getMetadata().restoreContents(oldMetadata);
         startBeforeElection(scenario.cluster.getHosts());

@@ -163,8 +163,15 @@ final class HoldingsSurvey {
         Map<Long, List<Appointment>> chains = new HashMap<>();
         state.getGroups().values().stream()
                 .filter(each -> each.equals(group) || each.isRecovering())
-                .forEach(each -> chains.putAll(MemberLogs.deriveChains(listAnswers(each.listMemberIds()))));
+                .forEach(each -> chains.putAll(MemberLogs.deriveChains(listAnswers(each.listMemberIds()), listFormerMembers(each))));
         return chains.isEmpty() ? null : new HoldingsSurvey(context, state, group, chains);
+    }
+
+    private List<Answer> listFormerMembers(Group diskGroup) {
+        return listAllAnswers().stream()
+                .filter(answer -> answer.memberGroup() == null
+                        && diskGroup.equals(state.findGroupOfDisk(answer.node().getHeartbeat())))
+                .toList();
     }
 
     private List<Node> listSurveyedNodes() {

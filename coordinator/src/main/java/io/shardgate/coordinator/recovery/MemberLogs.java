@@ -1,4 +1,6 @@
 package io.shardgate.coordinator.recovery;
+import java.util.stream.Stream;
+import java.util.HashMap;
 
 import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
 import io.shardgate.core.message.RecoveryMessage.Appointment;
@@ -23,17 +25,31 @@ final class MemberLogs {
                         >= 2;
     }
 
-    /** Returns, by incarnation, the appointments with which each uncertain member keeps the entries that the best log has too. */
-    static Map<Long, List<Appointment>> deriveChains(List<Answer> members) {
+    /**
+     * Returns, by incarnation, the appointments with which each uncertain member keeps the entries that the best log has too. Old
+     * metadata may not list a member, so each of {@code formerMembers} whose log continues the best one keeps all of its entries.
+     */
+    static Map<Long, List<Appointment>> deriveChains(List<Answer> members, List<Answer> formerMembers) {
         Answer best = members.stream().max(Answer.LOG_ORDER).orElse(null);
-        if (best == null || best.holdings().termStarts().isEmpty() || !isBestLogCertain(best, members)) {
+        if (best == null || best.holdings().termStarts().isEmpty()) {
             return Map.of();
         }
-        List<Appointment> chain = deriveChain(best.holdings());
-        return members.stream()
-                .map(Answer::holdings)
-                .filter(holdings -> !holdings.isKeptLogCertain())
-                .collect(Collectors.toMap(Holdings::incarnation, _ -> chain));
+        boolean isCertain = isBestLogCertain(best, members);
+        Map<Long, List<Appointment>> chains = new HashMap<>();
+        for (Answer member : members) {
+            if (isCertain && !member.holdings().isKeptLogCertain()) {
+                chains.put(member.holdings().incarnation(), deriveChain(best.holdings()));
+            }
+        }
+        for (Answer former : formerMembers) {
+            Holdings holdings = former.holdings();
+            if (!holdings.isKeptLogCertain()
+                    && continuesLog(holdings, best.holdings().logEnd())
+                    && (isCertain || hasOnlyUniqueWrites(former))) {
+                chains.put(holdings.incarnation(), deriveChain(holdings));
+            }
+        }
+        return chains;
     }
 
     /** Returns the index up to which {@code commit} proves the kept log of {@code holdings} to have committed, or 0. */
@@ -53,6 +69,22 @@ final class MemberLogs {
             previousTerm = start.term();
         }
         return appointments;
+    }
+
+    private static boolean continuesLog(Holdings holdings, LogPosition end) {
+        return holdings.keptEnd().index() > end.index()
+                && holdings.termStarts().reversed().stream()
+                        .filter(start -> start.index() <= end.index())
+                        .limit(1)
+                        .anyMatch(start -> start.term() == end.term());
+    }
+
+    /** Such a write may never have committed, but no token of another write has its sequence. */
+    private static boolean hasOnlyUniqueWrites(Answer holder) {
+        return holder.holdings().stores().stream()
+                .filter(store -> store.sequence() > store.committedSequence())
+                .allMatch(store -> Stream.ofNullable(holder.findView(store.shardId()))
+                        .anyMatch(view -> view.uniqueSequence() >= store.sequence()));
     }
 
     /** The last appointment stands for the recovery's own term. */
