@@ -30,8 +30,13 @@ abstract class ArchivedDataTestBase extends ReleasedDataTestBase {
 
     abstract List<String> listArchivedFixtures();
 
-    /** Takes the operator's steps, if any, that let extracted data directories continue their backup. */
-    void adoptArchive(ClusterFixture cluster, String archiveUrl) {}
+    /** No point lists the extracted data directories, so the cluster continues its backup only after the operator's commands. */
+    private static void adoptArchive(ClusterFixture cluster, String archiveUrl) {
+        cluster.waitForStatus(status -> status.get("problems").toString().contains("may be a copy"));
+        cluster.runCommand("backup", "stop").assertSuccess();
+        cluster.runCommand("backup", "start", "--to", archiveUrl, "--interval", "2s", "--retention", "18000d")
+                .assertSuccess();
+    }
 
     @AfterEach
     void deleteArchive() {

@@ -17,15 +17,6 @@ class Format5DataTest extends ArchivedDataTestBase {
         return List.of("archived", "level-4");
     }
 
-    /** The archive's points identify the original data directories, of which the extracted ones are copies. */
-    @Override
-    void adoptArchive(ClusterFixture cluster, String archiveUrl) {
-        cluster.waitForStatus(status -> status.get("problems").toString().contains("may be a copy"));
-        cluster.runCommand("backup", "stop").assertSuccess();
-        cluster.runCommand("backup", "start", "--to", archiveUrl, "--interval", "2s", "--retention", "18000d")
-                .assertSuccess();
-    }
-
     @Test
     void keepsWritesOfClusterAtLevel3() throws IOException {
         checkContentAcrossKill("level-3");
