@@ -115,9 +115,12 @@ class FormerCoordinatorHostsTest extends LostWriteFixture {
         scenario.runForMillis(10_000);
         assertThat(scenario.runCall("", "GET", "sword").toString()).contains("before a forced recovery");
 
-        successor.startProcess();
+        List.of(successor, otherFollower).forEach(Host::startProcess);
+        scenario.runForMillis(10_000);
+        scenario.cluster.runCommand(new ResumeGroups(List.of()), AdminResult.Done.class);
 
-        assertOtherFollowerRestoresLastValue();
+        scenario.runForMillis(10_000);
+        assertThat(scenario.runCommand("GET", "sword")).hasToString("last");
     }
 
     /** A power loss stops the process, and erases its record. */
