@@ -64,10 +64,9 @@ class ArchiveRollbackTest {
         });
         RestorePointChecker checker = new RestorePointChecker(scenario.cluster, scenario.checkers.shards());
         startBackup();
-        scenario.runUntilSent(
-                envelope -> envelope.message() instanceof UploadReply reply
-                        && reply.state() == UploadState.COMPLETED
-                        && !lostNames.isEmpty());
+        scenario.runUntilSent(envelope -> envelope.message() instanceof UploadReply reply
+                && reply.state() == UploadState.COMPLETED
+                && !lostNames.isEmpty());
         assertThat(store.getObjects().remove(lostNames.getFirst())).isNotNull();
 
         scenario.runUntil(() -> checker.getConsistentPointCount() > 0);

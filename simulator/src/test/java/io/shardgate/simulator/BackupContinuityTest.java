@@ -13,7 +13,6 @@ import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupReport;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.LogContent;
-import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;

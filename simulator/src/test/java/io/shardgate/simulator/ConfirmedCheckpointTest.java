@@ -1,17 +1,8 @@
 package io.shardgate.simulator;
-import io.shardgate.simulator.disk.ArchiveReplay;
-import io.shardgate.backup.ChainReader;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Envelope;
-import java.util.function.Predicate;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shardgate.core.codec.FormatLevels;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.backup.ArchiveVerifier;
+import io.shardgate.backup.ChainReader;
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -22,11 +13,16 @@ import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.simulator.disk.ArchiveReplay;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No scrub runs, so only the backup compares the stores. {@link RestorePointChecker} checks the rows of each point. */
 class ConfirmedCheckpointTest {
@@ -48,7 +44,8 @@ class ConfirmedCheckpointTest {
         startBackup();
         scenario.runUntil(() -> checker.getConsistentPointCount() > 0);
 
-        ClusterArchive archive = new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
+        ClusterArchive archive =
+                new ClusterArchive(cluster.getArchive(), cluster.fetchStatus().clusterId());
         assertThat(archive.readPoint(archive.listPoints().getLast()).shards())
                 .singleElement()
                 .satisfies(chain -> assertThat(ArchiveReplay.hasAlteredCheckpoint(new ChainReader(archive, chain)))

@@ -1,22 +1,21 @@
 package io.shardgate.simulator;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.admin.AdminCommand;
-import io.shardgate.core.message.BackupMessage.MemberDirectory;
-import io.shardgate.backup.format.RestorePoint;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.testing.ExpectedFailure;
+import io.shardgate.simulator.runtime.Host;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Before an upgrade, a copy in other data directories runs with the original's archive. */
 class CopyBeforeUpgradeTest extends ClusterCopyFixture {

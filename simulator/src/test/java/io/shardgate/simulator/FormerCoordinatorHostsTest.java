@@ -1,5 +1,4 @@
 package io.shardgate.simulator;
-import io.shardgate.simulator.cluster.Reply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +8,12 @@ import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.MetadataEnsemble;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ContinuitySnapshot;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

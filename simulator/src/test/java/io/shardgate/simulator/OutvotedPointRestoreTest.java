@@ -23,7 +23,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,8 @@ class OutvotedPointRestoreTest {
     private static final AdminCommand START =
             new AdminCommand.StartBackup(SimulatedArchive.URL, 1_000, 3_600_000, 1_000_000);
 
-    private final Scenario scenario = DamageScenario.createScenario(2, 2, new ScrubSettings(2_000, 1_000), FormatLevels.CONFIRMED_CHECKPOINTS - 1);
+    private final Scenario scenario = DamageScenario.createScenario(
+            2, 2, new ScrubSettings(2_000, 1_000), FormatLevels.CONFIRMED_CHECKPOINTS - 1);
     private final StorageHost follower = scenario.getAsyncFollower(0);
     private final ClusterArchive archive = new ClusterArchive(
             scenario.cluster.getArchive(), scenario.cluster.fetchStatus().clusterId());

@@ -1,5 +1,4 @@
 package io.shardgate.simulator;
-import io.shardgate.core.codec.FormatLevels;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.shardgate.backup.format.ClusterArchive;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage.CheckpointContent;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.simulator.archive.SimulatedArchive;
@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** Before checkpoints are confirmed, the backup has taken its checkpoint from a wrong store, which a scrub then outvotes. */
 class ScrubbedBackupTest {
-    private final Scenario scenario = DamageScenario.createScenario(1, 1, new ScrubSettings(2_000, 1_000), FormatLevels.CONFIRMED_CHECKPOINTS - 1);
+    private final Scenario scenario = DamageScenario.createScenario(
+            1, 1, new ScrubSettings(2_000, 1_000), FormatLevels.CONFIRMED_CHECKPOINTS - 1);
     private final SimulatedCluster cluster = scenario.cluster;
     private final StorageHost follower = scenario.getAsyncFollower(0);
 

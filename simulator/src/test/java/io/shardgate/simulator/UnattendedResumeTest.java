@@ -1,5 +1,4 @@
 package io.shardgate.simulator;
-import io.shardgate.core.message.ReplicationMessage.Append;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinOffer;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.CoordinatorHost;

@@ -1,6 +1,5 @@
 package io.shardgate.acceptance.compatibility;
 
-import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

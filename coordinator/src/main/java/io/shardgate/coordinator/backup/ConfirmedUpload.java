@@ -1,26 +1,17 @@
 package io.shardgate.coordinator.backup;
-import io.shardgate.core.message.BackupMessage.CheckpointContent;
-import io.shardgate.core.message.BackupMessage.MarkRequest;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.core.message.BackupMessage.LogContent;
-import io.shardgate.core.message.BackupMessage.UploadContent;
+import io.shardgate.core.message.BackupMessage.CheckpointContent;
+import io.shardgate.core.message.BackupMessage.MarkRequest;
 import io.shardgate.core.message.BackupMessage.UploadReply;
-import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
-import io.shardgate.core.topology.GroupRoute;
-import io.shardgate.core.topology.Member;
-import java.util.ArrayDeque;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has one member upload a checkpoint while another computes the digest of its own rows. Both read at one log entry, the mark, which the
@@ -78,7 +69,8 @@ final class ConfirmedUpload {
 
     private UploadReply compareResults(UploadReply upload, UploadReply confirmation) {
         String problem;
-        if (upload.ranges().getFirst().lastSequence() != confirmation.ranges().getFirst().lastSequence()) {
+        if (upload.ranges().getFirst().lastSequence()
+                != confirmation.ranges().getFirst().lastSequence()) {
             // After a repair, a store may be ahead of its member's log.
             problem = "the stores of " + subject + " are at different sequences";
         } else if (upload.digest() == confirmation.digest()) {

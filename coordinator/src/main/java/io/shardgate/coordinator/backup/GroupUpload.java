@@ -1,21 +1,17 @@
 package io.shardgate.coordinator.backup;
-import io.shardgate.core.message.BackupMessage.CheckpointContent;
-import io.shardgate.core.codec.FormatLevels;
 
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage.CheckpointContent;
 import io.shardgate.core.message.BackupMessage.UploadContent;
 import io.shardgate.core.message.BackupMessage.UploadReply;
-import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Has one member of a group after another try an upload, the least busy first, until one completes it. */
@@ -37,7 +33,8 @@ final class GroupUpload {
         this.term = term;
         this.content = content;
         this.callback = callback;
-        this.outcome = MemberUpload.createFailure(UploadState.FAILED, "groupId=" + group.id + " has too few verified members");
+        this.outcome =
+                MemberUpload.createFailure(UploadState.FAILED, "groupId=" + group.id + " has too few verified members");
         this.members = group
                 .listNodes(node -> node.isActive() && node.getHeartbeat().isLogVerified())
                 .stream()
@@ -83,6 +80,4 @@ final class GroupUpload {
                         .toList()
                         .indexOf(member.getId());
     }
-
-    
 }

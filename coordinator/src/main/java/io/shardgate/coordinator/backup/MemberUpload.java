@@ -1,20 +1,13 @@
 package io.shardgate.coordinator.backup;
 
-import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.BackupMessage.LogContent;
 import io.shardgate.core.message.BackupMessage.UploadContent;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
-import io.shardgate.core.topology.GroupRoute;
-import io.shardgate.core.topology.Member;
-import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Polls one member's upload until it ends, makes no progress, or is cancelled. */
 final class MemberUpload {

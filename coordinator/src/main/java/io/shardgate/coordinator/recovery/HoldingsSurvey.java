@@ -163,7 +163,8 @@ final class HoldingsSurvey {
         Map<Long, List<Appointment>> chains = new HashMap<>();
         state.getGroups().values().stream()
                 .filter(each -> each.equals(group) || each.isRecovering())
-                .forEach(each -> chains.putAll(MemberLogs.deriveChains(listAnswers(each.listMemberIds()), listFormerMembers(each))));
+                .forEach(each -> chains.putAll(
+                        MemberLogs.deriveChains(listAnswers(each.listMemberIds()), listFormerMembers(each))));
         return chains.isEmpty() ? null : new HoldingsSurvey(context, state, group, chains);
     }
 

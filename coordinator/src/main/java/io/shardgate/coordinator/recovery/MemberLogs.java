@@ -1,6 +1,4 @@
 package io.shardgate.coordinator.recovery;
-import java.util.stream.Stream;
-import java.util.HashMap;
 
 import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
 import io.shardgate.core.message.RecoveryMessage.Appointment;
@@ -8,9 +6,10 @@ import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.topology.LogPosition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the logs of a group's members prove about each other when the coordinators lack the appointments. */
 final class MemberLogs {

@@ -38,7 +38,7 @@ public sealed interface BackupMessage extends Message {
      * @param minTimeMillis a lower bound of the time by the members' clocks, or 0 unless a primary has a majority of them
      * @param maxTimeMillis an upper bound of it, or 0
      * @param disputedTimeMillis the latest of the clocks of a primary without such a majority, or 0
-     
+     *
      */
     @Tag(value = 483, level = 4)
     record CutReply(

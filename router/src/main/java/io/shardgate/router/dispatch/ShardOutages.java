@@ -87,7 +87,10 @@ final class ShardOutages {
     private boolean canExpectReport(int shardId, long nowNanos) {
         Shard shard = routes.getShard(shardId);
         Group group = routes.findGroup(shard.groupId);
-        return reachability.hasCoordinator() && !shard.isRouteAbandoned() && group != null && group.hasAnsweredSince(nowNanos - MIN_OUTAGE_NANOS);
+        return reachability.hasCoordinator()
+                && !shard.isRouteAbandoned()
+                && group != null
+                && group.hasAnsweredSince(nowNanos - MIN_OUTAGE_NANOS);
     }
 
     boolean isShardDown(int shardId) {

@@ -36,7 +36,7 @@ public abstract class DiskHost extends Host {
     long sentCheckpointBytes;
     long storePaddingBytes;
     long directoryBirthTimeNanos;
-    
+
     boolean isCorrupt;
     IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;

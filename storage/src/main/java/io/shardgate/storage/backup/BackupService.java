@@ -1,12 +1,9 @@
 package io.shardgate.storage.backup;
-import io.shardgate.storage.replication.Primary;
-import io.shardgate.storage.log.ControlEntry;
-import io.shardgate.core.message.BackupMessage.MarkRequest;
-import io.shardgate.core.codec.FormatLevels;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupNotice;
 import io.shardgate.core.message.BackupMessage.BackupReport;
@@ -15,12 +12,15 @@ import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.message.BackupMessage.MarkRequest;
 import io.shardgate.core.message.BackupMessage.StoreDifference;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.BackupSettings;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.ShardAccess;
 import io.shardgate.storage.runtime.NodeContext;

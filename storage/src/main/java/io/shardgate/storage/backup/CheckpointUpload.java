@@ -1,10 +1,10 @@
 package io.shardgate.storage.backup;
-import io.shardgate.commands.ShardDigest;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.backup.format.CheckpointIndex;
 import io.shardgate.backup.format.CheckpointName;
+import io.shardgate.commands.ShardDigest;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.message.BackupMessage.CheckpointContent;
 import io.shardgate.core.message.BackupMessage.UploadRequest;

@@ -83,7 +83,7 @@ final class CutResponder {
                 disputedTimeMillis = Math.max(time.latestMillis(), time.deadlineBaseMillis()) + ageMillis;
             }
         }
-        
+
         return new CutReply(
                 request.requestId(),
                 data.member().getGroupId(),

@@ -197,6 +197,7 @@ abstract class Upload {
     }
 
     final void sendReply() {
-        requester.sendMessage(new UploadReply(request.uploadId(), state, objectCount, problem, ranges, getDigest(), isAwaitingMark()));
+        requester.sendMessage(new UploadReply(
+                request.uploadId(), state, objectCount, problem, ranges, getDigest(), isAwaitingMark()));
     }
 }
