@@ -17,7 +17,9 @@ public enum WorkerLane {
     /** Calls to a backup's archive. They may hang, so neither the watchdog nor a shutdown waits for them, and they use no store. */
     ARCHIVE(false),
     /** Reads for which no request waits. */
-    BACKGROUND(false);
+    BACKGROUND(false),
+    /** Reads with large replies, such as logins. Each takes as long as dozens of the others, which must not queue behind it. */
+    BULK_READ(false);
 
     private final boolean isSerial;
 

@@ -101,9 +101,10 @@ final class WorkerLanes {
         }
 
         void runNextTask() {
-            // A fault that stalls the reads of table files affects both lanes.
+            // A fault that stalls the reads of table files affects all lanes that read them.
             if (stalledLanes.contains(lane)
-                    || (lane == WorkerLane.BACKGROUND && stalledLanes.contains(WorkerLane.READ))) {
+                    || ((lane == WorkerLane.BACKGROUND || lane == WorkerLane.BULK_READ)
+                            && stalledLanes.contains(WorkerLane.READ))) {
                 context.coverage().countEvent("stalledTask." + (stalledLanes.contains(lane) ? lane : WorkerLane.READ));
                 stalledWorkers.add(this);
             } else if (!isRunning && !tasks.isEmpty()) {

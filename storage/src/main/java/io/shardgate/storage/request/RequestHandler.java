@@ -119,8 +119,12 @@ public final class RequestHandler {
         CommandEngine engine = new CommandEngine(
                 settings.requestIdRetentionMillis(),
                 new LayoutLimits(settings.getPageBytes(), settings.getChunkBytes()));
-        this.largeWrites =
-                new LargeWriteWindow(context.environment(), settings.getChunkBytes(), new GroupBacklog(), this::dispatchCall, this::refuseCall);
+        this.largeWrites = new LargeWriteWindow(
+                context.environment(),
+                settings.getChunkBytes(),
+                new GroupBacklog(),
+                this::dispatchCall,
+                this::refuseCall);
         this.duplicateWrites = new DuplicateRequests(context.getMetrics(), "write");
         this.responder = new Responder(
                 context,

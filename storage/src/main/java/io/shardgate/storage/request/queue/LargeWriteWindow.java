@@ -13,7 +13,6 @@ import io.shardgate.storage.request.call.StorageRequest;
 import io.shardgate.storage.request.call.StorageRequest.LargeWriteStep;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Makes large writes wait before the log instead of in it, where every later write would commit behind them. It admits the steps of a
@@ -60,12 +59,13 @@ public final class LargeWriteWindow {
 
     public LargeWriteWindow(
             Environment environment,
-            int chunkBytes, Backlog backlog,
+            int chunkBytes,
+            Backlog backlog,
             Consumer<StorageRequest> dispatcher,
             BiConsumer<StorageRequest, RefusalReason> refuser) {
         this.environment = environment;
         this.chunkBytes = chunkBytes;
-this.backlog = backlog;
+        this.backlog = backlog;
         this.dispatcher = dispatcher;
         this.refuser = refuser;
         deferredReleaseTask = new CoalescedTask(environment, this::releaseWrites);
@@ -88,7 +88,7 @@ this.backlog = backlog;
             call.hasPassedWindow = true;
             call.largeWriteStep = LargeWriteStep.RUNNING;
             runningStepCount++;
-runningStepBytes += estimateStepBytes(call);
+            runningStepBytes += estimateStepBytes(call);
             lastStepNanos = nowNanos;
             return true;
         }
@@ -103,7 +103,7 @@ runningStepBytes += estimateStepBytes(call);
         if (call.largeWriteStep == LargeWriteStep.RUNNING) {
             call.largeWriteStep = LargeWriteStep.NONE;
             runningStepCount--;
-runningStepBytes -= estimateStepBytes(call);
+            runningStepBytes -= estimateStepBytes(call);
             scheduleRelease();
         }
     }
@@ -115,9 +115,7 @@ runningStepBytes -= estimateStepBytes(call);
     }
 
     private boolean isOverdue(StorageRequest call, long nowNanos) {
-        return call.hasPassedWindow
-                && nowNanos - call.firstStepNanos > MAX_PACING_NANOS
-                && !backlog.areStoresBehind();
+        return call.hasPassedWindow && nowNanos - call.firstStepNanos > MAX_PACING_NANOS && !backlog.areStoresBehind();
     }
 
     private boolean hasCapacity(long nowNanos) {

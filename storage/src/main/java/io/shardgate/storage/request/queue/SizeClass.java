@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 public enum SizeClass {
     /** Covers the login of a large player. The count keeps the threads busy for an iteration of the event loop. */
     ORDINARY(StoreView.MAX_ORDINARY_BYTES, 100, 64),
+    /** An ordinary read whose reply is predicted to be large. It has its own threads, and few wait there, outside the fair queue. */
+    BULK_READ(StoreView.MAX_ORDINARY_BYTES, 100, 16),
     /** Covers a value of the maximum size. */
     LARGE(Limits.MAX_VALUE_BYTES + Limits.MAX_VALUE_BYTES / 8, 200, 3),
     UNLIMITED(Long.MAX_VALUE, Long.MAX_VALUE, 1),
@@ -35,6 +37,6 @@ public enum SizeClass {
     }
 
     public SizeClass getNextClass() {
-        return this == ORDINARY ? LARGE : UNLIMITED;
+        return this == ORDINARY || this == BULK_READ ? LARGE : UNLIMITED;
     }
 }

@@ -10,6 +10,7 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.replication.Primary;
@@ -109,7 +110,8 @@ public final class ReadExecutor {
         } else {
             CacheMissException miss = readFromCache(call, shard, replica);
             if (miss != null) {
-                joinOrSubmit(call, shard, replica, SizeClass.ORDINARY, miss);
+                boolean isBulk = TrafficClass.BULK.includesFlow(call.request.flowId());
+                joinOrSubmit(call, shard, replica, isBulk ? SizeClass.BULK_READ : SizeClass.ORDINARY, miss);
             }
         }
     }
@@ -231,7 +233,8 @@ public final class ReadExecutor {
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
         ExecutionContext context = expiredReads.createContext(call);
         Supplier<ReadResult> read = () -> engine.executeRead(view, arguments, context, call.requiredSequence);
-        view.runCommand(WorkerLane.READ, timer, read, result -> {
+        WorkerLane lane = permit.sizeClass == SizeClass.BULK_READ ? WorkerLane.BULK_READ : WorkerLane.READ;
+        view.runCommand(lane, timer, read, result -> {
             call.transitionTo(RequestPhase.DISPATCHING);
             if (result.isPresent()) {
                 // The reply of a watch is the sequence itself, which changes without its rows.
