@@ -1,6 +1,7 @@
 package io.shardgate.transport;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
@@ -9,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +26,13 @@ final class ThreadScheduling {
     private static final Map<String, Long> SET_ATTRIBUTES_CALLS = Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
     private static final long SLICE_NANOS = 300_000;
+    private static final int NICE_INCREMENT = 10;
+    private static final int MAX_NICE = 19;
 
     // The layout of struct sched_attr.
     private static final long ATTRIBUTES_BYTES = 48;
     private static final long FLAGS_OFFSET = 8;
+    private static final long NICE_OFFSET = 16;
     private static final long RUNTIME_OFFSET = 24;
 
     /** Without this flag, each thread that the caller starts would inherit its slice. */
@@ -36,8 +41,21 @@ final class ThreadScheduling {
     private ThreadScheduling() {}
 
     /** Gives the calling thread a short time slice, and keeps its policy and nice value. A refusal only costs latency. */
-    @SuppressWarnings("restricted")
     static void requestShortSlice() {
+        changeAttributes(attributes -> {
+            attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+            attributes.set(JAVA_LONG, RUNTIME_OFFSET, SLICE_NANOS);
+        });
+    }
+
+    /** Gives the calling thread a tenth of the usual share of a contended core, so that eight such threads weigh less than an event loop. */
+    static void lowerPriority() {
+        changeAttributes(attributes -> attributes.set(
+                JAVA_INT, NICE_OFFSET, Math.min(attributes.get(JAVA_INT, NICE_OFFSET) + NICE_INCREMENT, MAX_NICE)));
+    }
+
+    @SuppressWarnings("restricted")
+    private static void changeAttributes(Consumer<MemorySegment> change) {
         Long setCall = SET_ATTRIBUTES_CALLS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
         if (setCall == null) {
             return;
@@ -51,13 +69,12 @@ final class ThreadScheduling {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             long result = (long) systemCall.invokeExact(setCall + 1, 0L, attributes, ATTRIBUTES_BYTES, 0L);
             if (result == 0) {
-                attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
-                attributes.set(JAVA_LONG, RUNTIME_OFFSET, SLICE_NANOS);
+                change.accept(attributes);
                 result = (long) systemCall.invokeExact(setCall.longValue(), 0L, attributes, 0L, 0L);
             }
-            LOGGER.debug("Requested sliceNanos={} with result={}", SLICE_NANOS, result);
+            LOGGER.debug("Changed the scheduling attributes with result={}", result);
         } catch (Throwable e) {
-            LOGGER.warn("Cannot request sliceNanos={}", SLICE_NANOS, e);
+            LOGGER.warn("Cannot change the scheduling attributes", e);
         }
     }
 }

@@ -32,7 +32,8 @@ final class WorkerPools {
             String purpose = lane.name().toLowerCase(Locale.ROOT);
             pool = lane == WorkerLane.ARCHIVE
                     ? createUnboundedPool(purpose)
-                    : WorkerThread.createPool(getNamePrefix(purpose), getThreadCount(lane), threads);
+                    : WorkerThread.createPool(
+                            getNamePrefix(purpose), getThreadCount(lane), lane == WorkerLane.BULK_READ, threads);
             lanes.put(lane, pool);
         }
         return pool;

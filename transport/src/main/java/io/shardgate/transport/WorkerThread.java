@@ -22,10 +22,18 @@ final class WorkerThread extends Thread {
     }
 
     /** Creates a pool that adds each of its threads to {@code threads}, which is thread-safe. */
-    static ExecutorService createPool(String namePrefix, int threadCount, List<WorkerThread> threads) {
+    static ExecutorService createPool(
+            String namePrefix, int threadCount, boolean hasLowPriority, List<WorkerThread> threads) {
         AtomicInteger nextNumber = new AtomicInteger();
         ThreadFactory factory = loop -> {
-            WorkerThread thread = new WorkerThread(loop, namePrefix + nextNumber.getAndIncrement());
+            WorkerThread thread = new WorkerThread(
+                    () -> {
+                        if (hasLowPriority) {
+                            ThreadScheduling.lowerPriority();
+                        }
+                        loop.run();
+                    },
+                    namePrefix + nextNumber.getAndIncrement());
             threads.add(thread);
             return thread;
         };

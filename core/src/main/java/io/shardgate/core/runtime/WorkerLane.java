@@ -18,7 +18,7 @@ public enum WorkerLane {
     ARCHIVE(false),
     /** Reads for which no request waits. */
     BACKGROUND(false),
-    /** Reads with large replies, such as logins. Each takes as long as dozens of the others, which must not queue behind it. */
+    /** Reads with large replies, such as logins. Each takes as long as dozens of the others, which must not queue behind it. Its threads have a low priority. */
     BULK_READ(false);
 
     private final boolean isSerial;
