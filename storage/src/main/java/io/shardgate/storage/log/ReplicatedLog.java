@@ -52,6 +52,7 @@ public final class ReplicatedLog {
     private long lastIndex;
     private long submittedIndex;
     private long durableIndex;
+    private int storeFormatLevel;
 
     /** Continues the durable log after {@code index}; {@link #restoreEntry} adds the entries that follow it. */
     public ReplicatedLog(
@@ -311,6 +312,14 @@ public final class ReplicatedLog {
         context.runBlocking(WorkerLane.LOG, store::rotateFiles, () -> {});
     }
 
+    /** See {@link LogStore#raiseFormatLevel}. The group has committed {@code formatLevel}. */
+    public void raiseFormatLevel(int formatLevel) {
+        if (formatLevel > storeFormatLevel) {
+            storeFormatLevel = formatLevel;
+            context.runBlocking(WorkerLane.LOG, () -> store.raiseFormatLevel(formatLevel), () -> {});
+        }
+    }
+
     /** Like {@link #discardBefore}, but frees the space on the calling thread, during recovery. */
     public void reclaimSpaceBefore(long index) {
         if (index > firstIndex) {
@@ -332,13 +341,18 @@ public final class ReplicatedLog {
 
     private void runSync(Runnable task, Runnable callback) {
         syncDuration.recordStart(context.getNanoTime());
-        context.runBlocking(
-                WorkerLane.LOG,
-                task,
-                () -> syncDelay.submitEvent(() -> {
-                    syncDuration.recordEnd(context.getNanoTime());
-                    callback.run();
-                }));
+        context.environment()
+                .runBlocking(
+                        WorkerLane.LOG,
+                        () -> {
+                            task.run();
+                            return context.getNanoTime();
+                        },
+                        // The wait for a busy event loop says nothing about the disk.
+                        endNanos -> syncDelay.submitEvent(() -> {
+                            syncDuration.recordEnd(endNanos + syncDelay.getDelayNanos());
+                            callback.run();
+                        }));
     }
 
     private void startAfter(long index, List<TermStart> termStarts) {
