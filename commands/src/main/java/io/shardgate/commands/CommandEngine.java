@@ -113,8 +113,7 @@ public final class CommandEngine {
 
     /** {@code reader} has every chunk of the chunked values of {@code request}. */
     public WriteResult executeWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
-        return executeInKeyspace(
-                createKeyspace(new RowBuffer(reader, true), createContext(request, time)), request, time);
+        return executeInKeyspace(createWriteKeyspace(reader, request, time), request, time);
     }
 
     /**
@@ -123,7 +122,7 @@ public final class CommandEngine {
      */
     public @Nullable WriteResult speculateWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
         if (request.findIncompleteValue() == null) {
-            Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), createContext(request, time));
+            Keyspace keyspace = createWriteKeyspace(reader, request, time);
             WriteResult result = executeInKeyspace(keyspace, request, time);
             if (request.chunkedValues.isEmpty() && !request.isResolution()) {
                 request.chunkedValues = keyspace.listChunkableValues(result.changes());
@@ -179,8 +178,12 @@ public final class CommandEngine {
         return rows.collectChanges();
     }
 
-    private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
-        return new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), request.randomSeed);
+    private Keyspace createWriteKeyspace(RecordReader reader, WriteRequest request, TimeBounds time) {
+        return new Keyspace(
+                new RowBuffer(reader, true),
+                limits.withFormatLevel(request.formatLevel),
+                FORMER_LAYOUT,
+                new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), request.randomSeed));
     }
 
     private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) {

@@ -33,6 +33,7 @@ public final class ShardTrim {
         RowTables.DEADLINES,
         RowTables.ERASED_TAGS,
         RowTables.HEADS,
+        RowTables.DIRECTORIES,
         RowTables.CHUNKS,
         RowTables.PERMANENT_REQUESTS,
         RowTables.TRANSACTIONS
@@ -86,7 +87,7 @@ public final class ShardTrim {
     /** Returns the next key to examine, or null at the end of the table. */
     private byte @Nullable [] trimRowsAt(byte[] cursor) {
         return switch (cursor[0]) {
-            case RowTables.PAGES, RowTables.CHUNKS -> trimObject(cursor);
+            case RowTables.PAGES, RowTables.DIRECTORIES, RowTables.CHUNKS -> trimObject(cursor);
             case RowTables.PERMANENT_REQUESTS ->
                 trimRows(
                         cursor,

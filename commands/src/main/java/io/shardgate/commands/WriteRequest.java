@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.keyspace.ChunkedValue;
 import io.shardgate.commands.keyspace.KeyLock;
@@ -21,6 +22,7 @@ public final class WriteRequest {
     final long randomSeed;
     List<ChunkedValue> chunkedValues = List.of();
     boolean lacksStartTime;
+    int formatLevel = FormatLevels.MIN_RUNNING;
 
     private final byte[][] arguments;
     private @Nullable DataCommand command;
@@ -37,6 +39,11 @@ public final class WriteRequest {
         this.requestId = requestId;
         randomSeed = SipHash.computeHash(nonce, requestId);
         this.arguments = arguments;
+    }
+
+    /** Lets the write use the layouts of the shard's {@code formatLevel}. */
+    public void setFormatLevel(int formatLevel) {
+        this.formatLevel = formatLevel;
     }
 
     /** Returns the values that {@link CommandEngine#speculateWrite} selected to be logged ahead of the write. */

@@ -44,7 +44,7 @@ class EngineModelTest {
             }
         }
         shard.runLine("DEL " + String.join(" ", KEYS));
-        assertThat(shard.countRows("@HJ"))
+        assertThat(shard.countRows("@HIJ"))
                 .as("rows left after deleting every key")
                 .isZero();
     }

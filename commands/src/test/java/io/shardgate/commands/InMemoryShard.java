@@ -1,5 +1,7 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.core.codec.FormatLevels;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +33,7 @@ final class InMemoryShard implements RecordReader {
     final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     final List<RowChange> discardedRanges = new ArrayList<>();
     long timeMillis = START_MILLIS;
+    int formatLevel = FormatLevels.MAX_SUPPORTED;
     long sequence;
     int lookupCount;
     int scanCount;
@@ -111,7 +114,9 @@ final class InMemoryShard implements RecordReader {
     }
 
     WriteResult runWrite(byte[] requestId, byte[][] arguments) {
-        WriteResult result = retryCancelled(() -> engine.executeWrite(this, requestId, arguments, timeMillis));
+        WriteRequest request = new WriteRequest(requestId, arguments);
+        request.setFormatLevel(formatLevel);
+        WriteResult result = retryCancelled(() -> engine.executeWrite(this, request, TimeBounds.createExact(timeMillis)));
         applyEntry(result.changes());
         return result;
     }

@@ -28,7 +28,7 @@ final class HashCommands {
                 reply.writeOk();
             }
             case HSETNX ->
-                reply.writeFlag(hash.getField(arguments[2]) == null && hash.putField(arguments[2], arguments[3]));
+                reply.writeFlag(!hash.hasField(arguments[2]) && hash.putField(arguments[2], arguments[3]));
             case HINCRBY ->
                 reply.writeInteger(incrementField(hash, arguments[2], Arguments.parseInteger(arguments[3])));
             case HDEL -> reply.writeInteger(removeFields(hash, arguments));
@@ -54,7 +54,7 @@ final class HashCommands {
             }
             case HGET -> reply.writeValue(hash.getField(arguments[2]));
             case HMGET -> writeValues(hash, arguments, reply);
-            case HEXISTS -> reply.writeFlag(hash.getField(arguments[2]) != null);
+            case HEXISTS -> reply.writeFlag(hash.hasField(arguments[2]));
             case HLEN -> reply.writeInteger(hash.getFieldCount());
             case HGETALL -> {
                 reply.getWriter().writeMapHeader(hash.getFieldCount());
@@ -71,14 +71,13 @@ final class HashCommands {
 
     /** Returns whether the condition of a {@code REQUIRE} step holds. */
     static boolean evaluateGuard(byte[][] arguments, StoredHash hash) {
-        byte[] value = hash.getField(arguments[2]);
         GuardOperator operator = GuardOperator.parseOperator(arguments);
         return switch (operator) {
-            case EXISTS -> value != null;
-            case MISSING -> value == null;
-            case EQ -> Arrays.equals(value, arguments[4]);
-            case NE -> !Arrays.equals(value, arguments[4]);
-            default -> operator.compareIntegers(Counters.parseField(value), Arguments.parseInteger(arguments[4]));
+            case EXISTS -> hash.hasField(arguments[2]);
+            case MISSING -> !hash.hasField(arguments[2]);
+            case EQ -> Arrays.equals(hash.getField(arguments[2]), arguments[4]);
+            case NE -> !Arrays.equals(hash.getField(arguments[2]), arguments[4]);
+            default -> operator.compareIntegers(Counters.parseField(hash.getField(arguments[2])), Arguments.parseInteger(arguments[4]));
         };
     }
 

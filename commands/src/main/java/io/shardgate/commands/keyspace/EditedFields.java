@@ -8,13 +8,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one head or page, with the changes that a command has not saved yet. */
 final class EditedFields {
     /** Up to this many changes, a linear search is cheaper than an index. */
     private static final int MAX_UNINDEXED_COUNT = 8;
+
+    /** The fields before the changes. */
+    interface Base {
+        /** The implementation need not keep the record in memory. */
+        FieldRecord getRecord();
+
+        /** Without {@code needsValue}, the result may have an empty value instead of its own, unless it is a reference. */
+        default @Nullable Field findField(byte[] name, boolean needsValue) {
+            return getRecord().findField(name);
+        }
+    }
 
     /** The present state of a changed field. */
     private static final class Edit {
@@ -32,34 +42,27 @@ final class EditedFields {
         }
     }
 
-    private final Supplier<FieldRecord> base;
+    private final Base base;
     /** In insertion order. A field that is deleted and set again has a second element, which hides the first. */
     private final List<Edit> edits = new ArrayList<>();
 
     private @Nullable Map<RowKey, Edit> editsByName;
-    private int fieldCount;
-    private int bodyBytes;
+    private int addedFieldCount;
+    private int addedBytes;
     /** The result of the last lookup in the base. A write to a field usually follows a read of it. */
     private @Nullable Field lastBaseField;
 
-    /** {@code base} returns the record before the changes, which the caller need not keep in memory. */
-    EditedFields(Supplier<FieldRecord> base) {
+    EditedFields(Base base) {
         this.base = base;
-        FieldRecord record = base.get();
-        fieldCount = record.getFieldCount();
-        bodyBytes = record.getBodyBytes();
     }
 
     int getFieldCount() {
-        return fieldCount;
+        return base.getRecord().getFieldCount() + addedFieldCount;
     }
 
+    /** Requires a base that omits no value. */
     int getBodyBytes() {
-        return bodyBytes;
-    }
-
-    FieldRecord getBase() {
-        return base.get();
+        return base.getRecord().getBodyBytes() + addedBytes;
     }
 
     /** Releases what this object has copied from the base. */
@@ -71,17 +74,18 @@ final class EditedFields {
         return !edits.isEmpty();
     }
 
+    /** See {@link Base#findField}. */
     @Nullable
-    Field findField(byte[] name) {
+    Field findField(byte[] name, boolean needsValue) {
         Edit edit = findEdit(name);
-        return edit != null ? edit.field : findBaseField(name);
+        return edit != null ? edit.field : findBaseField(name, needsValue);
     }
 
-    /** Sets the field {@code name}, or deletes it if {@code field} is null. Returns its previous entry. */
+    /** Sets the field {@code name}, or deletes it if {@code field} is null. Returns its previous entry, perhaps without the value. */
     @Nullable
     Field replaceField(byte[] name, @Nullable Field field) {
         Edit edit = findEdit(name);
-        Field previous = edit != null ? edit.field : findBaseField(name);
+        Field previous = edit != null ? edit.field : findBaseField(name, false);
         if (previous == null && field == null) {
             return null;
         } else if (edit == null || previous == null) {
@@ -89,8 +93,8 @@ final class EditedFields {
         }
         edit.field = field;
         edit.isBaseDeleted = field == null && edit.isInBase;
-        fieldCount += (field == null ? 0 : 1) - (previous == null ? 0 : 1);
-        bodyBytes +=
+        addedFieldCount += (field == null ? 0 : 1) - (previous == null ? 0 : 1);
+        addedBytes +=
                 (field == null ? 0 : field.getEncodedBytes()) - (previous == null ? 0 : previous.getEncodedBytes());
         return previous;
     }
@@ -112,17 +116,29 @@ final class EditedFields {
         return changes;
     }
 
+    /** Returns {@code summary}, which describes the base, after the changes. */
+    PageSummary updateSummary(PageSummary summary) {
+        PageSummary updated = summary;
+        for (int i = 0; i < edits.size(); i++) {
+            Edit edit = edits.get(i);
+            updated = updated.replaceField(edit.name, edit.isInBase, edit.field);
+        }
+        return updated;
+    }
+
     List<Field> listUnchangedFields() {
-        List<Field> fields = base.get().listFields();
+        List<Field> fields = base.getRecord().listFields();
         fields.removeIf(field -> findEdit(field.name()) != null);
         return fields;
     }
 
-    private @Nullable Field findBaseField(byte[] name) {
-        if (lastBaseField == null || !Arrays.equals(lastBaseField.name(), name)) {
-            lastBaseField = base.get().findField(name);
+    private @Nullable Field findBaseField(byte[] name, boolean needsValue) {
+        if (lastBaseField != null && Arrays.equals(lastBaseField.name(), name)) {
+            return lastBaseField;
         }
-        return lastBaseField;
+        Field field = base.findField(name, needsValue);
+        lastBaseField = needsValue ? field : null;
+        return field;
     }
 
     private @Nullable Edit findEdit(byte[] name) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The head has a bit for each split node near the root, so the page of a field takes one lookup in a hash of up to about 3 MB.
  * A deeper split node has a marker row instead, so that the head, which every write logs, stays small.
+ *
+ * <p>Each change of a page also changes its summary in the {@link PageDirectory}.
  */
 final class HashPages {
     static final long ROOT_NODE = 1;
@@ -45,34 +46,52 @@ final class HashPages {
         }
     }
 
-    private final class Page implements Supplier<FieldRecord> {
+    /** A page that a command has opened. It is loaded only if its summary cannot answer a lookup. */
+    private final class Page implements EditedFields.Base {
         final long node;
-        final byte[] key;
-        final EditedFields fields;
+        final EditedFields fields = new EditedFields(this);
+        boolean isRetained;
+
+        @Nullable
+        PageSummary summary;
 
         @Nullable
         FieldRecord record;
 
         Page(long node) {
             this.node = node;
-            key = createKey(node);
-            fields = new EditedFields(this);
         }
 
         @Override
-        public FieldRecord get() {
+        public FieldRecord getRecord() {
+            retainPage();
             if (record == null) {
-                if (retainedPages.size() == MAX_RETAINED_PAGES) {
-                    retainedPages.forEach(Page::releaseRecord);
-                    retainedPages.clear();
-                }
-                retainedPages.add(this);
                 record = loadPage(node);
             }
             return record;
         }
 
-        void releaseRecord() {
+        @Override
+        public @Nullable Field findField(byte[] name, boolean needsValue) {
+            retainPage();
+            return summary == null ? getRecord().findField(name) : summary.findField(name, needsValue, this);
+        }
+
+        void retainPage() {
+            if (isRetained) {
+                return;
+            } else if (retainedPages.size() == MAX_RETAINED_PAGES) {
+                retainedPages.forEach(Page::releasePage);
+                retainedPages.clear();
+            }
+            retainedPages.add(this);
+            isRetained = true;
+            summary = directory.findSummary(node);
+        }
+
+        void releasePage() {
+            isRetained = false;
+            summary = null;
             record = null;
             fields.releaseBase();
             if (!fields.isModified()) {
@@ -82,7 +101,8 @@ final class HashPages {
     }
 
     private final RowBuffer rows;
-    private final int maxPageBytes;
+    private final LayoutLimits limits;
+    private final PageDirectory directory;
     private final byte[] keyPrefix;
     private final BitSet splitNodes;
     private final TreeMap<Long, Page> openPages = new TreeMap<>();
@@ -97,9 +117,10 @@ final class HashPages {
     private @Nullable FieldRecord lastLoadedRecord;
 
     /** The methods that save pages update {@code splitNodes}. */
-    HashPages(Keyspace keyspace, byte[] keyPrefix, BitSet splitNodes) {
+    HashPages(Keyspace keyspace, byte[] keyPrefix, BitSet splitNodes, PageDirectory directory) {
         this.rows = keyspace.getRows();
-        this.maxPageBytes = keyspace.getLimits().pageBytes();
+        this.limits = keyspace.getLimits();
+        this.directory = directory;
         this.keyPrefix = keyPrefix;
         this.splitNodes = splitNodes;
     }
@@ -115,6 +136,16 @@ final class HashPages {
         if (splitNodes.cardinality() < HEAD_NODE_LIMIT - 1) {
             rows.prefetchRows(keyPrefix, needsAllPages);
         }
+    }
+
+    boolean hasDirectory() {
+        return directory.hasRows();
+    }
+
+    void freeRows() {
+        rows.discardPrefix(keyPrefix);
+        // A hash with deeper nodes has bits near the limit, for which the directory discards all of its rows.
+        directory.freeRows(2L * Math.max(1, splitNodes.length()));
     }
 
     /** Returns the node of the page that has {@code position}. */
@@ -151,11 +182,8 @@ final class HashPages {
         List<Long> shrunkenNodes = new ArrayList<>();
         // Saving may release pages, which changes the map.
         for (Page page : List.copyOf(openPages.values())) {
-            if (page.fields.isModified()) {
-                savePage(page.node, page);
-                if (fitsInPage(page.fields.getBodyBytes() * 8L, page.fields.getFieldCount() * 8L)) {
-                    shrunkenNodes.add(page.node);
-                }
+            if (page.fields.isModified() && savePage(page).fitsInPage(limits, 8)) {
+                shrunkenNodes.add(page.node);
             }
         }
         openPages.clear();
@@ -163,6 +191,7 @@ final class HashPages {
             // The merge of another page may have included this one.
             mergeUpward(findLeaf((int) (getEndPosition(node) - 1)));
         }
+        directory.saveChanges();
     }
 
     /** Writes the pages of {@code node}, which is new or replaces a page, and splits them as far as necessary. */
@@ -173,24 +202,40 @@ final class HashPages {
         writeSubtree(node, fields);
     }
 
-    private void savePage(long node, Page page) {
+    /** Returns the size that the page would have without a split. */
+    private PageSize savePage(Page page) {
+        page.retainPage();
         EditedFields fields = page.fields;
         List<Field> changes = fields.listChanges();
-        if (needsSplit(node, fields.getBodyBytes(), fields.getFieldCount()) && reserveSplit(fields)) {
+        PageSummary summary = page.summary == null ? null : fields.updateSummary(page.summary);
+        PageSize size =
+                summary == null ? new PageSize(fields.getBodyBytes(), fields.getFieldCount()) : summary.estimateSize();
+        if (needsSplit(page.node, size) && reserveSplit(page, size)) {
             List<Field> carriedFields = fields.listUnchangedFields();
-            changeRow(RowChange.createChange(page.key, null), List.of());
-            writePages(node, carriedFields, changes);
-        } else {
-            byte[] fragment = FieldRows.encodeFragment(KeyHead.NO_BYTES, changes);
-            changeRow(new RowChange(Kind.APPEND, page.key, fragment), changes);
+            deletePage(page.node);
+            writePages(page.node, carriedFields, changes);
+            return size;
         }
+        if (summary != null && !summary.isOversized(size)) {
+            directory.replaceSummary(page.node, summary);
+        } else if (summary != null || directory.shouldSummarize(size)) {
+            directory.summarizePage(page.node, concatenateFields(fields.listUnchangedFields(), changes));
+        }
+        byte[] fragment = FieldRows.encodeFragment(KeyHead.NO_BYTES, changes);
+        changeRow(new RowChange(Kind.APPEND, createKey(page.node), fragment), changes);
+        return size;
     }
 
     /** A page that grows severalfold is always split: that adds little to the entry, and each read of it would be slow. */
-    private boolean reserveSplit(EditedFields fields) {
-        int baseBytes = fields.getBase().getBodyBytes();
+    private boolean reserveSplit(Page page, PageSize size) {
+        int baseBytes = page.getRecord().getBodyBytes();
         return rows.getBudget().reserveCarriedBytes(baseBytes)
-                || fields.getBodyBytes() / MAX_UNSPLIT_GROWTH_FACTOR > baseBytes;
+                || size.bodyBytes() / MAX_UNSPLIT_GROWTH_FACTOR > baseBytes;
+    }
+
+    private void deletePage(long node) {
+        changeRow(RowChange.createChange(createKey(node), null), List.of());
+        directory.replaceSummary(node, null);
     }
 
     private void changeRow(RowChange change, List<Field> changedFields) {
@@ -201,11 +246,11 @@ final class HashPages {
     private void writeSubtree(long node, List<PositionedField> fields) {
         int bodyBytes = 0;
         int fieldCount = 0;
-        for (int i = 0; i < fields.size() && !needsSplit(node, bodyBytes, fieldCount); i++) {
+        for (int i = 0; i < fields.size() && !needsSplit(node, new PageSize(bodyBytes, fieldCount)); i++) {
             bodyBytes += fields.get(i).bodyBytes();
             fieldCount += Integer.signum(fields.get(i).bodyBytes());
         }
-        if (!needsSplit(node, bodyBytes, fieldCount)) {
+        if (!needsSplit(node, new PageSize(bodyBytes, fieldCount))) {
             List<Field> carriedFields = new ArrayList<>();
             List<Field> changedFields = new ArrayList<>(fields.size());
             fields.forEach(next -> (next.isChanged() ? changedFields : carriedFields).add(next.field()));
@@ -223,28 +268,39 @@ final class HashPages {
         }
         writeSubtree(2 * node, lowerFields);
         writeSubtree(2 * node + 1, upperFields);
+        if (node >= HEAD_NODE_LIMIT) {
+            directory.markSplit(node);
+        }
     }
 
     private void writePage(long node, List<Field> carriedFields, List<Field> changedFields) {
         byte[] row = FieldRows.encodeRow(KeyHead.NO_BYTES, carriedFields, KeyHead.NO_BYTES, changedFields);
         changeRow(RowChange.createChange(createKey(node), row), changedFields);
+        directory.summarizePage(node, concatenateFields(carriedFields, changedFields));
+    }
+
+    private static List<Field> concatenateFields(List<Field> first, List<Field> second) {
+        List<Field> fields = new ArrayList<>(first);
+        fields.addAll(second);
+        return fields;
     }
 
     /** Merges the page of {@code leaf} with its sibling while the result fills at most half of a page. */
     private void mergeUpward(long leaf) {
         for (long node = leaf; node != ROOT_NODE && !isSplit(node ^ 1); node /= 2) {
+            if (!estimateSize(node).addSize(estimateSize(node ^ 1)).fitsInPage(limits, 2)) {
+                return;
+            }
             FieldRecord page = loadPage(node);
             FieldRecord sibling = loadPage(node ^ 1);
-            int bodyBytes = page.getBodyBytes() + sibling.getBodyBytes();
-            if (!fitsInPage(2L * bodyBytes, 2L * (page.getFieldCount() + sibling.getFieldCount()))
-                    || !rows.getBudget().reserveCarriedBytes(bodyBytes)) {
+            if (!rows.getBudget().reserveCarriedBytes(page.getBodyBytes() + sibling.getBodyBytes())) {
                 return;
             }
             List<Field> fields = page.listFields();
             fields.addAll(sibling.listFields());
             lastLeaf = ROOT_NODE;
-            changeRow(RowChange.createChange(createKey(node), null), List.of());
-            changeRow(RowChange.createChange(createKey(node ^ 1), null), List.of());
+            deletePage(node);
+            deletePage(node ^ 1);
             writePage(node / 2, fields, List.of());
             if (node / 2 < HEAD_NODE_LIMIT) {
                 splitNodes.clear((int) (node / 2));
@@ -252,21 +308,27 @@ final class HashPages {
         }
     }
 
+    private PageSize estimateSize(long node) {
+        PageSummary summary = directory.findSummary(node);
+        return summary == null ? new PageSize(loadPage(node)) : summary.estimateSize();
+    }
+
     private boolean isSplit(long node) {
         if (node < HEAD_NODE_LIMIT) {
             return splitNodes.get((int) node);
         }
         int distance = getDepth(lastLeaf) - getDepth(node);
-        return (distance > 0 && lastLeaf >>> distance == node)
-                || (!openPages.containsKey(node) && loadPage(node).getBodyStart() > FieldRecord.HEADER_OFFSET);
+        if (distance > 0 && lastLeaf >>> distance == node) {
+            return true;
+        } else if (openPages.containsKey(node)) {
+            return false;
+        }
+        PageSummary summary = directory.findSummary(node);
+        return summary == null ? loadPage(node).getBodyStart() > FieldRecord.HEADER_OFFSET : summary.isSplitNode();
     }
 
-    private boolean needsSplit(long node, int bodyBytes, int fieldCount) {
-        return !fitsInPage(bodyBytes, fieldCount) && fieldCount > 1 && node < FIRST_UNSPLITTABLE_NODE;
-    }
-
-    private boolean fitsInPage(long bodyBytes, long fieldCount) {
-        return bodyBytes <= maxPageBytes && fieldCount <= LayoutLimits.MAX_PAGE_FIELDS;
+    private boolean needsSplit(long node, PageSize size) {
+        return !size.fitsInPage(limits, 1) && size.fieldCount() > 1 && node < FIRST_UNSPLITTABLE_NODE;
     }
 
     private byte[] createKey(long node) {

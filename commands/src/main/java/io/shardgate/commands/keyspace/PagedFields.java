@@ -22,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  * The fields of a hash that has outgrown its head: its {@link HashPages}, its long values, and whatever is still in the {@link
  * FormerLayout}.
  *
- * <p>The head's payload is the field count, the object ID, a byte that tells whether the hash ever had a long value, and the bits of
+ * <p>The head's payload is the field count, the object ID, a byte of flags, and the bits of
  * the split nodes. The chunks of a long value lie under the hash's object ID, so that deleting the hash reads no page. A {@link
  * ChunkedValue} is logged before that ID is known, so the head lists its reference, as the name of a field.
  */
 final class PagedFields {
     private static final long END_POSITION = 1L << Integer.SIZE;
+
+    // Each says that the hash has ever had such rows.
+    private static final int LONG_VALUES_FLAG = 1;
+    private static final int DIRECTORY_FLAG = 2;
 
     private record PositionedField(long position, Field field) {}
 
@@ -37,6 +41,7 @@ final class PagedFields {
     private final BitSet splitNodes;
     private long fieldCount;
     private boolean hasLongValues;
+    private boolean hasDirectory;
     private boolean hasFormerRows;
     /** Whether the stored head is that of these pages, so that a fragment can be appended to it. */
     private boolean isHeadStored;
@@ -59,7 +64,9 @@ final class PagedFields {
         if (payload.hasRemaining()) {
             isHeadStored = true;
             objectId = ObjectId.readId(payload);
-            hasLongValues = payload.get() != 0;
+            int flags = payload.get();
+            hasLongValues = (flags & LONG_VALUES_FLAG) != 0;
+            hasDirectory = (flags & DIRECTORY_FLAG) != 0;
         }
         splitNodes = BitSet.valueOf(payload);
     }
@@ -76,11 +83,16 @@ final class PagedFields {
     }
 
     byte @Nullable [] findValue(byte[] name) {
-        Field field = objectId == null ? null : getPages().openPage(name).findField(name);
+        Field field = objectId == null ? null : getPages().openPage(name).findField(name, true);
         if (field != null) {
             return loadValue(field);
         }
         return hasFormerRows ? keyspace.getFormerLayout().findField(rows, entry.key(), name) : null;
+    }
+
+    boolean hasField(byte[] name) {
+        return (objectId != null && getPages().openPage(name).findField(name, false) != null)
+                || (hasFormerRows && keyspace.getFormerLayout().findField(rows, entry.key(), name) != null);
     }
 
     /** Sets the field {@code name}, or deletes it if {@code value} is null. Returns whether it existed. */
@@ -107,7 +119,7 @@ final class PagedFields {
     /** Writes the first pages of the hash. */
     void createPages(List<Field> carriedFields, List<Field> changedFields) {
         objectId = keyspace.allocateObjectId();
-        pages = new HashPages(keyspace, createKeyPrefix(RowTables.PAGES), splitNodes);
+        pages = openPages();
         fieldCount += carriedFields.size();
         for (Field field : changedFields) {
             fieldCount += field.kind() == Field.Kind.DELETION ? 0 : 1;
@@ -117,11 +129,12 @@ final class PagedFields {
 
     void saveChanges() {
         getPages().saveChanges();
+        hasDirectory = getPages().hasDirectory();
         byte[] splitBits = splitNodes.toByteArray();
         ByteBuffer payload = ByteBuffer.allocate(3 * RowNumbers.MAX_BYTES + 1 + splitBits.length);
         RowNumbers.writeNumber(payload, fieldCount);
         requireNonNull(objectId).writeId(payload);
-        payload.put((byte) (hasLongValues ? 1 : 0)).put(splitBits);
+        payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0) | (hasDirectory ? DIRECTORY_FLAG : 0))).put(splitBits);
         byte[] header =
                 keyspace.encodeHeader(entry, Encoding.PAGED_HASH, hasFormerRows, RowNumbers.copyWrittenBytes(payload));
         List<Field> changes = listedReferences == null ? List.of() : listedReferences.listChanges();
@@ -129,10 +142,10 @@ final class PagedFields {
                 StoredHash.createHeadChange(entry, header, isHeadStored ? null : List.of(), changes), changes);
     }
 
-    /** Frees the pages and the long values. It does not change the head or the former rows. */
+    /** Frees the pages, their directory and the long values. It does not change the head or the former rows. */
     void freeRows() {
         if (objectId != null) {
-            rows.discardPrefix(createKeyPrefix(RowTables.PAGES));
+            openPages().freeRows();
         }
         if (hasLongValues) {
             rows.discardPrefix(createKeyPrefix(RowTables.CHUNKS));
@@ -238,10 +251,15 @@ final class PagedFields {
         if (objectId == null) {
             createPages(List.of(), List.of());
         } else if (pages == null) {
-            pages = new HashPages(keyspace, createKeyPrefix(RowTables.PAGES), splitNodes);
+            pages = openPages();
             pages.prefetchPages(false);
         }
         return requireNonNull(pages);
+    }
+
+    private HashPages openPages() {
+        PageDirectory directory = new PageDirectory(keyspace, createKeyPrefix(RowTables.DIRECTORIES), hasDirectory);
+        return new HashPages(keyspace, createKeyPrefix(RowTables.PAGES), splitNodes, directory);
     }
 
     private EditedFields getListedReferences() {

@@ -46,10 +46,7 @@ public final class RowBuffer implements RecordReader {
             this.change = change;
             this.previous = previous;
             this.isSuperseding = isSuperseding;
-            rowBytes = chargedBytes
-                    + (isSuperseding || previous == null
-                            ? Limits.ROW_OVERHEAD_BYTES + change.key().length
-                            : previous.rowBytes);
+            rowBytes = chargedBytes + (isSuperseding || previous == null ? getRowOverheadBytes(change) : previous.rowBytes);
         }
 
         long computeAddedBytes() {
@@ -156,6 +153,15 @@ public final class RowBuffer implements RecordReader {
         budget.checkReplySize(0);
     }
 
+    /** Adds a change of a {@link PageDirectory}. The budget does not count it, so that the limits of a write do not depend on the layout. */
+    void changeDerivedRows(RowChange change) {
+        if (change.kind() == Kind.DISCARD_RANGE) {
+            entries.add(new Entry(change, null, -getRowOverheadBytes(change), false));
+        } else {
+            addChange(change, findLastEntry(change.key()) == null ? -getRowOverheadBytes(change) : 0, false);
+        }
+    }
+
     /** Replaces the header of a stored head, and keeps its fields. */
     void appendHeader(byte[] headKey, byte[] header) {
         addChange(
@@ -206,6 +212,10 @@ public final class RowBuffer implements RecordReader {
             }
         }
         return changes;
+    }
+
+    private static long getRowOverheadBytes(RowChange change) {
+        return (long) Limits.ROW_OVERHEAD_BYTES + change.key().length;
     }
 
     private void addChange(RowChange change, long chargedBytes, boolean isSuperseding) {

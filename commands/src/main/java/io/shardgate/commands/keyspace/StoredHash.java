@@ -62,8 +62,13 @@ public final class StoredHash {
         if (pagedFields != null) {
             return pagedFields.findValue(name);
         }
-        Field field = getHeadFields().findField(name);
+        Field field = getHeadFields().findField(name, true);
         return field == null ? null : field.value();
+    }
+
+    public boolean hasField(byte[] name) {
+        budget.addExaminedRow(name.length);
+        return pagedFields != null ? pagedFields.hasField(name) : getHeadFields().findField(name, false) != null;
     }
 
     /** Returns whether the field is new. */

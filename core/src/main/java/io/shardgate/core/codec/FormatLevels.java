@@ -67,8 +67,8 @@ public final class FormatLevels {
     /** The first level at which a storage node stores the history of its group's clocks. */
     public static final int CLOCK_HISTORY = 5;
 
-    /** The first level at which a write to a large hash stores only its own fields. */
-    public static final int INCREMENTAL_HASH_WRITES = 6;
+    /** The first level at which a large hash has a directory. An earlier release would not update it. */
+    public static final int PAGE_DIRECTORIES = 6;
 
     /** The first level at which a log needs one write for each sync. */
     public static final int SINGLE_WRITE_LOG_SYNCS = 6;

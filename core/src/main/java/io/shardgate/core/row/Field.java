@@ -1,5 +1,6 @@
 package io.shardgate.core.row;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.List;
 /** An entry of {@link FieldRows}: the name as a RESP bulk string, and the value as one whose type byte is that of its kind. */
 public record Field(byte[] name, Kind kind, byte[] value) {
     /** The size of an entry with an empty name and an empty value. */
-    static final int MIN_ENCODED_BYTES = 12;
+    public static final int MIN_ENCODED_BYTES = 12;
 
     static final int CRLF_BYTES = 2;
 
@@ -18,7 +19,12 @@ public record Field(byte[] name, Kind kind, byte[] value) {
         VALUE('$'),
         /** The value is in other rows, which these bytes name. */
         REFERENCE('&'),
-        DELETION('_');
+        DELETION('_'),
+        /**
+         * Changes the value of an existing field, and occurs only in appended fragments of directories: how many bytes are kept at its
+         * start and at its end (numbers), and the bytes between those.
+         */
+        SPLICE('~');
 
         final byte code;
 
@@ -31,6 +37,7 @@ public record Field(byte[] name, Kind kind, byte[] value) {
                 case '$' -> VALUE;
                 case '&' -> REFERENCE;
                 case '_' -> DELETION;
+                case '~' -> SPLICE;
                 default -> throw new IllegalArgumentException("code=" + code + " names no kind of field");
             };
         }
@@ -64,6 +71,34 @@ public record Field(byte[] name, Kind kind, byte[] value) {
 
     public int getEncodedBytes() {
         return getStringBytes(name.length) + getStringBytes(value.length);
+    }
+
+    /** Returns the entry that gives this field {@code newValue}, which must differ from its value. */
+    public Field createSplice(byte[] newValue) {
+        int prefixBytes = Arrays.mismatch(value, newValue);
+        int suffixBytes = 0;
+        while (prefixBytes + suffixBytes < Math.min(value.length, newValue.length)
+                && value[value.length - 1 - suffixBytes] == newValue[newValue.length - 1 - suffixBytes]) {
+            suffixBytes++;
+        }
+        int insertedBytes = newValue.length - prefixBytes - suffixBytes;
+        ByteBuffer output = ByteBuffer.allocate(2 * RowNumbers.MAX_BYTES + insertedBytes);
+        RowNumbers.writeNumber(output, prefixBytes);
+        RowNumbers.writeNumber(output, suffixBytes);
+        output.put(newValue, prefixBytes, insertedBytes);
+        return new Field(name, Kind.SPLICE, RowNumbers.copyWrittenBytes(output));
+    }
+
+    /** Returns this field after {@code splice}. */
+    Field applySplice(Field splice) {
+        ByteBuffer input = ByteBuffer.wrap(splice.value);
+        int prefixBytes = RowNumbers.readInt(input);
+        int suffixBytes = RowNumbers.readInt(input);
+        ByteBuffer output = ByteBuffer.allocate(prefixBytes + input.remaining() + suffixBytes)
+                .put(value, 0, prefixBytes)
+                .put(input)
+                .put(value, value.length - suffixBytes, suffixBytes);
+        return new Field(name, kind, output.array());
     }
 
     /** Returns the offset after the entry. */

@@ -143,6 +143,12 @@ public record FieldRecord(ByteBuffer bytes) {
                 replaceBytes((int) entry, getEntryBytes(index), source, offset, 0);
                 removeDirectoryEntry(index);
                 earlierCount--;
+            } else if (entry != NOT_FOUND && source[valueOffset] == Field.Kind.SPLICE.code) {
+                Field field = Field.decodeEntry(bytes, (int) entry)
+                        .applySplice(Field.decodeEntry(ByteBuffer.wrap(source), offset));
+                byte[] encoded = new byte[field.getEncodedBytes()];
+                replaceBytes((int) entry, getEntryBytes(index), encoded, 0, field.encodeEntry(encoded, 0));
+                putDirectoryEntry(index, fingerprint, encoded.length);
             } else if (entry != NOT_FOUND) {
                 replaceBytes((int) entry, getEntryBytes(index), source, offset, entryBytes);
                 putDirectoryEntry(index, fingerprint, entryBytes);

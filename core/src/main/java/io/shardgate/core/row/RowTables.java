@@ -24,6 +24,10 @@ public final class RowTables {
     public static final byte FORMAT_1_FIELDS = 'F';
     public static final byte ERASED_TAGS = 'G';
     public static final byte HEADS = 'H';
+
+    /** The summaries of pages, which let a write append to a page without reading it. */
+    public static final byte DIRECTORIES = 'I';
+
     public static final byte CHUNKS = 'J';
     public static final byte FORMAT_1_HEADS = 'K';
     /** Its changes describe a write to readers of the log. No store holds them. */
@@ -47,7 +51,12 @@ public final class RowTables {
 
     /** Returns whether the row is in the format of {@link FieldRows}. */
     public static boolean hasFields(byte[] key) {
-        return key[0] == HEADS || key[0] == PAGES;
+        return key[0] == HEADS || key[0] == PAGES || key[0] == DIRECTORIES;
+    }
+
+    /** Returns whether the row is part of a value that a head names. Such a row changes only together with that head. */
+    public static boolean isObjectRow(byte[] key) {
+        return key[0] == PAGES || key[0] == DIRECTORIES || key[0] == CHUNKS;
     }
 
     public static boolean isRequestRecord(byte[] key) {
@@ -55,7 +64,7 @@ public final class RowTables {
     }
 
     public static boolean hasTagPrefix(byte[] key) {
-        return key[0] == HEADS || key[0] == PAGES || key[0] == CHUNKS;
+        return key[0] == HEADS || isObjectRow(key);
     }
 
     /** Requires {@link #hasTagPrefix}. */

@@ -64,6 +64,7 @@ final class WriteExecutor {
         if (data.state().getFormatLevel() >= FormatLevels.TRANSACTION_RECEIPTS) {
             call.getWriteRequest().enableReceipts();
         }
+        call.getWriteRequest().setFormatLevel(data.state().getFormatLevel());
         WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);

@@ -85,7 +85,7 @@ final class ReadSet {
     }
 
     private static boolean changesWithItsHead(byte[] key) {
-        return key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS;
+        return RowTables.isObjectRow(key);
     }
 
     private void addHash(long hash) {
