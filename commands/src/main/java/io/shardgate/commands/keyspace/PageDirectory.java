@@ -122,7 +122,7 @@ final class PageDirectory {
     }
 
     private boolean isEnabled() {
-        return hasRows || limits.createsDirectories();
+        return !RecentFields.IS_ENABLED && (hasRows || limits.createsDirectories());
     }
 
     /** Returns whether the row has changed. */
