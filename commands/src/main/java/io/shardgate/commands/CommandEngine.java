@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import java.util.function.Consumer;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -150,11 +151,20 @@ public final class CommandEngine {
 
     /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
-        Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
+        visitHash(new RowBuffer(reader, false), headKey, StoredHash::prefetchPages);
+    }
+
+    /** Makes {@code reader} read what the writes to the key of {@code headKey} need; see {@link StoredHash#prefetchForWrites}. */
+    public static void prefetchForWrites(RecordReader reader, byte[] headKey, boolean mayLoadAllPages) {
+        visitHash(new RowBuffer(reader, true), headKey, hash -> hash.prefetchForWrites(mayLoadAllPages));
+    }
+
+    private static void visitHash(RowBuffer rows, byte[] headKey, Consumer<StoredHash> visitor) {
+        Keyspace keyspace = new Keyspace(rows, LayoutLimits.DEFAULT, FORMER_LAYOUT);
         keyspace.ignoreLocksAfter(0);
         KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
         if (entry.isHash()) {
-            new StoredHash(keyspace, entry).prefetchPages();
+            visitor.accept(new StoredHash(keyspace, entry));
         }
     }
 

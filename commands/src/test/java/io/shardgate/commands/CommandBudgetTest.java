@@ -49,9 +49,9 @@ class CommandBudgetTest {
     @Test
     void refusesACommandThatExaminesTooMuch() {
         shard.runCommand("HSET", "{p}:save", "data", LARGEST_VALUE);
-        assertThat(shard.runTxn(appendWrite("HEXISTS {p}:save data", 8)))
+        assertThat(shard.runTxn(appendWrite("HSTRLEN {p}:save data", 8)))
                 .startsWith("-TOOLARGE the data that a write examines");
-        assertThat(shard.runTxn(Stream.generate(() -> "HEXISTS {p}:save data")
+        assertThat(shard.runTxn(Stream.generate(() -> "HSTRLEN {p}:save data")
                         .limit(128)
                         .toArray(String[]::new)))
                 .startsWith("-TOOLARGE the data that a read examines");

@@ -246,7 +246,7 @@ class CommitTest {
         // The rollback after the last step loads the expired key again, which exceeds the limit once more.
         String[] homeSteps = Stream.of(
                         Stream.of("EXISTS {a}:lease"),
-                        Stream.generate(() -> "HEXISTS {a}:save data").limit(8))
+                        Stream.generate(() -> "HSTRLEN {a}:save data").limit(8))
                 .flatMap(steps -> steps)
                 .toArray(String[]::new);
         byte[] partIndexes = new byte[homeSteps.length + 1];

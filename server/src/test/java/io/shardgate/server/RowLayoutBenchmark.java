@@ -65,13 +65,13 @@ final class RowLayoutBenchmark implements RecordReader {
     }
 
     private enum Operation {
+        LOGIN,
         PURCHASE,
         UPDATE,
         INSERT,
         DELETE,
         COUNTER,
-        ITEM_READ,
-        LOGIN
+        ITEM_READ
     }
 
     private final CommandEngine engine = new CommandEngine(3_600_000);
@@ -104,7 +104,10 @@ final class RowLayoutBenchmark implements RecordReader {
         endIndexes = new int[playerCount];
     }
 
-    /** The arguments are an empty directory, the shape, the format level, the player count, and the count of each operation. */
+    /**
+     * The arguments are an empty directory, the shape, the format level, the player count, the operation count of a phase, and the phases.
+     * The phase {@code PURCHASE:15} has a cache of 15 KB for each player.
+     */
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         StoreCatalog.Settings settings = new StoreCatalog.Settings(
@@ -120,11 +123,10 @@ final class RowLayoutBenchmark implements RecordReader {
             RowLayoutBenchmark benchmark = new RowLayoutBenchmark(
                     catalog, Shape.valueOf(arguments[1]), Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
             benchmark.loadPlayers();
-            // The first pass compiles the code, and spreads the rows over several files.
-            for (int cacheKilobytes : new int[] {15, 0, 15, 1000}) {
-                for (Operation operation : Operation.values()) {
-                    benchmark.measureOperation(operation, cacheKilobytes, Integer.parseInt(arguments[4]));
-                }
+            for (String phase : Arrays.asList(arguments).subList(5, arguments.length)) {
+                String[] parts = phase.split(":", -1);
+                benchmark.measureOperation(
+                        Operation.valueOf(parts[0]), Integer.parseInt(parts[1]), Integer.parseInt(arguments[4]));
             }
             benchmark.printTableBytes();
             System.out.printf("backgroundWriteBytes=%d%n", catalog.getBackgroundWriteBytes());

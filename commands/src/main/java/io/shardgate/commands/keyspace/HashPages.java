@@ -138,14 +138,36 @@ final class HashPages {
         }
     }
 
+    /** Reads the directory, and the pages too if most of them have no summary with names. It skips the deep nodes of a huge hash. */
+    void prefetchForWrites(boolean mayLoadAllPages) {
+        int pageCount = 0;
+        int namedPageCount = 0;
+        for (int node = 1; node < Math.min(HEAD_NODE_LIMIT, getNodeLimit()); node++) {
+            if (!splitNodes.get(node) && (node == ROOT_NODE || splitNodes.get(node / 2))) {
+                PageSummary summary = directory.findSummary(node);
+                pageCount++;
+                namedPageCount += summary != null && summary.hasNames() ? 1 : 0;
+            }
+        }
+        if (2 * namedPageCount < pageCount && splitNodes.isEmpty()) {
+            FieldRecord _ = loadPage(ROOT_NODE);
+        } else if (2 * namedPageCount < pageCount && mayLoadAllPages) {
+            prefetchPages(true);
+        }
+    }
+
     boolean hasDirectory() {
         return directory.hasRows();
     }
 
     void freeRows() {
         rows.discardPrefix(keyPrefix);
-        // A hash with deeper nodes has bits near the limit, for which the directory discards all of its rows.
-        directory.freeRows(2L * Math.max(1, splitNodes.length()));
+        directory.freeRows(getNodeLimit());
+    }
+
+    /** Returns a number above all nodes, unless it exceeds {@link #HEAD_NODE_LIMIT}. */
+    private int getNodeLimit() {
+        return 2 * Math.max(1, splitNodes.length());
     }
 
     /** Returns the node of the page that has {@code position}. */

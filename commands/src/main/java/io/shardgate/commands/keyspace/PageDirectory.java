@@ -103,12 +103,7 @@ final class PageDirectory {
         lastRowIndex = NO_ROW;
     }
 
-    /** Reads the row that has the summary of {@code node}, so that the reader can cache it. */
-    void prefetchSummary(long node) {
-        FieldRecord _ = findRow(node >>> ROW_NODE_BITS);
-    }
-
-    /** Frees the rows of a hash whose nodes are below {@code nodeLimit}. */
+    /** Frees all rows. A hash whose {@code nodeLimit} is within a few rows has no node beyond it. */
     void freeRows(long nodeLimit) {
         long rowCount = hasRows ? Math.ceilDiv(nodeLimit, 1L << ROW_NODE_BITS) : 0;
         if (rowCount > MAX_DELETED_ROWS) {

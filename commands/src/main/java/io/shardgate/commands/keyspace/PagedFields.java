@@ -245,6 +245,12 @@ final class PagedFields {
         }
     }
 
+    void prefetchForWrites(boolean mayLoadAllPages) {
+        if (objectId != null) {
+            getPages().prefetchForWrites(mayLoadAllPages);
+        }
+    }
+
     /** Returns whether the bodies of the pages are the whole hash, as {@code HGETALL} replies it. */
     boolean hasOnlyPlainPages() {
         return !hasLongValues && !hasFormerRows;

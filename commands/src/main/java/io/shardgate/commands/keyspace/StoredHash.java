@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The methods that read all fields ignore unsaved changes.
  */
 public final class StoredHash {
+    private static final int MIN_PUT_VALUE_BYTES = 256;
+
     private final Keyspace keyspace;
     private final CommandBudget budget;
     private final KeyEntry entry;
@@ -130,6 +132,13 @@ public final class StoredHash {
         }
     }
 
+    /** Reads the rows that a write to any field needs. A hash of many pages gets those only if {@code mayLoadAllPages}. */
+    public void prefetchForWrites(boolean mayLoadAllPages) {
+        if (pagedFields != null) {
+            pagedFields.prefetchForWrites(mayLoadAllPages);
+        }
+    }
+
     /** Returns records whose bodies together are the pairs of {@code HGETALL}, or null if the hash has other rows too. */
     public @Nullable List<FieldRecord> listPlainRecords() {
         if (pagedFields == null) {
@@ -199,7 +208,13 @@ public final class StoredHash {
         }
         byte[] header = keyspace.encodeHeader(entry, Encoding.INLINE_HASH, false, KeyHead.NO_BYTES);
         boolean isHeadStored = entry.head() != null && !entry.hasFormerRows();
-        rows.changeFields(createHeadChange(entry, header, isHeadStored ? null : carryFields(fields), changes), changes);
+        boolean isAppend = isHeadStored && !isSingleValueReplaced(fields, changes);
+        rows.changeFields(createHeadChange(entry, header, isAppend ? null : carryFields(fields), changes), changes);
+    }
+
+    /** Such a write, as of a saved game, puts the row. A store that does not cache it would otherwise keep each version until a fold. */
+    private static boolean isSingleValueReplaced(EditedFields fields, List<Field> changes) {
+        return fields.getFieldCount() == 1 && changes.size() == 1 && changes.getFirst().value().length >= MIN_PUT_VALUE_BYTES;
     }
 
     /** Unlike the split of a page, this cannot be left to a later write. */

@@ -89,18 +89,6 @@ public record Field(byte[] name, Kind kind, byte[] value) {
         return new Field(name, Kind.SPLICE, RowNumbers.copyWrittenBytes(output));
     }
 
-    /** Returns this field after {@code splice}. */
-    Field applySplice(Field splice) {
-        ByteBuffer input = ByteBuffer.wrap(splice.value);
-        int prefixBytes = RowNumbers.readInt(input);
-        int suffixBytes = RowNumbers.readInt(input);
-        ByteBuffer output = ByteBuffer.allocate(prefixBytes + input.remaining() + suffixBytes)
-                .put(value, 0, prefixBytes)
-                .put(input)
-                .put(value, value.length - suffixBytes, suffixBytes);
-        return new Field(name, kind, output.array());
-    }
-
     /** Returns the offset after the entry. */
     int encodeEntry(byte[] output, int offset) {
         return encodeString(output, encodeString(output, offset, Kind.VALUE, name), kind, value);
@@ -119,15 +107,29 @@ public record Field(byte[] name, Kind kind, byte[] value) {
         return getStringHeaderBytes(length) + length + CRLF_BYTES;
     }
 
-    private static int encodeString(byte[] output, int offset, Kind kind, byte[] content) {
-        int contentOffset = offset + getStringHeaderBytes(content.length);
+    /** Returns the offset of the content. */
+    static int encodeStringHeader(byte[] output, int offset, Kind kind, int length) {
+        int contentOffset = offset + getStringHeaderBytes(length);
         output[offset] = kind.code;
-        for (int index = contentOffset - CRLF_BYTES - 1, rest = content.length; index > offset; index--, rest /= 10) {
+        for (int index = contentOffset - CRLF_BYTES - 1, rest = length; index > offset; index--, rest /= 10) {
             output[index] = (byte) ('0' + rest % 10);
         }
-        int endOffset = contentOffset + content.length + CRLF_BYTES;
         output[contentOffset - 2] = '\r';
         output[contentOffset - 1] = '\n';
+        return contentOffset;
+    }
+
+    static int decodeLength(ByteBuffer source, int stringOffset) {
+        int length = 0;
+        for (int offset = stringOffset + 1; source.get(offset) != '\r'; offset++) {
+            length = length * 10 + source.get(offset) - '0';
+        }
+        return length;
+    }
+
+    private static int encodeString(byte[] output, int offset, Kind kind, byte[] content) {
+        int contentOffset = encodeStringHeader(output, offset, kind, content.length);
+        int endOffset = contentOffset + content.length + CRLF_BYTES;
         System.arraycopy(content, 0, output, contentOffset, content.length);
         output[endOffset - 2] = '\r';
         output[endOffset - 1] = '\n';
@@ -135,13 +137,8 @@ public record Field(byte[] name, Kind kind, byte[] value) {
     }
 
     private static byte[] decodeString(ByteBuffer source, int offset) {
-        int length = 0;
-        int index = offset + 1;
-        for (byte digit = source.get(index); digit != '\r'; digit = source.get(++index)) {
-            length = length * 10 + digit - '0';
-        }
-        byte[] content = new byte[length];
-        source.get(index + CRLF_BYTES, content);
+        byte[] content = new byte[decodeLength(source, offset)];
+        source.get(offset + getStringHeaderBytes(content.length), content);
         return content;
     }
 }

@@ -22,6 +22,10 @@ public record FieldRecord(ByteBuffer bytes) {
 
     private static final int LENGTH_MASK = (1 << 20) - 1;
     private static final int SMALL_ROW_BYTES = 2048;
+
+    /** Merging and folding a fragment takes a read about as long as this many further bytes. */
+    private static final int FRAGMENT_COST_BYTES = 48;
+
     private static final long NOT_FOUND = -1;
 
     /** Returns a record without a header and fields that can grow by {@code freeBytes}. */
@@ -106,7 +110,7 @@ public record FieldRecord(ByteBuffer bytes) {
             Fragment fragment = Fragment.parseFragment(fragments, offset);
             boolean hasFirstFields = getFieldCount() == 0 && fragment.bodyEnd() > fragment.bodyStart();
             if (!hasFirstFields && getBodyEnd() > HEADER_OFFSET) {
-                bytes.putInt(DELTA_BYTES_OFFSET, bytes.getInt(DELTA_BYTES_OFFSET) + fragment.bodyEnd() - offset);
+                bytes.putInt(DELTA_BYTES_OFFSET, bytes.getInt(DELTA_BYTES_OFFSET) + FRAGMENT_COST_BYTES + fragment.bodyEnd() - offset);
             }
             int headerBytes = fragment.headerEnd() - fragment.headerStart();
             replaceBytes(HEADER_OFFSET, getBodyStart() - HEADER_OFFSET, fragments, fragment.headerStart(), headerBytes);
@@ -144,11 +148,9 @@ public record FieldRecord(ByteBuffer bytes) {
                 removeDirectoryEntry(index);
                 earlierCount--;
             } else if (entry != NOT_FOUND && source[valueOffset] == Field.Kind.SPLICE.code) {
-                Field field = Field.decodeEntry(bytes, (int) entry)
-                        .applySplice(Field.decodeEntry(ByteBuffer.wrap(source), offset));
-                byte[] encoded = new byte[field.getEncodedBytes()];
-                replaceBytes((int) entry, getEntryBytes(index), encoded, 0, field.encodeEntry(encoded, 0));
-                putDirectoryEntry(index, fingerprint, encoded.length);
+                int nameBytes = valueOffset - offset;
+                putDirectoryEntry(
+                        index, fingerprint, nameBytes + spliceValue((int) entry + nameBytes, source, valueOffset));
             } else if (entry != NOT_FOUND) {
                 replaceBytes((int) entry, getEntryBytes(index), source, offset, entryBytes);
                 putDirectoryEntry(index, fingerprint, entryBytes);
@@ -156,6 +158,30 @@ public record FieldRecord(ByteBuffer bytes) {
             offset += entryBytes;
         }
         addEntries(source, addedOffset, endOffset);
+    }
+
+    /** Changes the value at {@code valueOffset} by the {@link Field.Kind#SPLICE} in {@code source}, and returns its encoded size. */
+    private int spliceValue(int valueOffset, byte[] source, int spliceOffset) {
+        int spliceLength = parseLength(source, spliceOffset);
+        ByteBuffer splice =
+                ByteBuffer.wrap(source, spliceOffset + Field.getStringHeaderBytes(spliceLength), spliceLength);
+        int prefixBytes = RowNumbers.readInt(splice);
+        int keptBytes = prefixBytes + RowNumbers.readInt(splice);
+        int oldLength = Field.decodeLength(bytes, valueOffset);
+        int newLength = keptBytes + splice.remaining();
+        int oldHeaderBytes = Field.getStringHeaderBytes(oldLength);
+        replaceBytes(
+                valueOffset + oldHeaderBytes + prefixBytes,
+                oldLength - keptBytes,
+                source,
+                splice.position(),
+                splice.remaining());
+        if (newLength != oldLength) {
+            byte[] header = new byte[Field.getStringHeaderBytes(newLength)];
+            Field.encodeStringHeader(header, 0, Field.Kind.VALUE, newLength);
+            replaceBytes(valueOffset, oldHeaderBytes, header, 0, header.length);
+        }
+        return Field.getStringBytes(newLength);
     }
 
     /** Adds fields that the record lacks, with one copy. */
@@ -191,16 +217,12 @@ public record FieldRecord(ByteBuffer bytes) {
     }
 
     private boolean hasName(int entryOffset, byte[] source, int nameStart, int nameLength) {
-        int length = 0;
-        int offset = entryOffset + 1;
-        for (byte digit = bytes.get(offset); digit != '\r'; digit = bytes.get(++offset)) {
-            length = length * 10 + digit - '0';
-        }
-        if (length != nameLength) {
+        if (Field.decodeLength(bytes, entryOffset) != nameLength) {
             return false;
         }
+        int offset = entryOffset + Field.getStringHeaderBytes(nameLength);
         for (int i = 0; i < nameLength; i++) {
-            if (bytes.get(offset + Field.CRLF_BYTES + i) != source[nameStart + i]) {
+            if (bytes.get(offset + i) != source[nameStart + i]) {
                 return false;
             }
         }

@@ -23,11 +23,20 @@ import org.rocksdb.WriteBatch;
 
 /** Applies the batches of one store, and flushes them. Thread-safe. The caller keeps the database open. */
 final class StoreWriter {
-    /** A head or page is folded once for about this many appended bytes. */
-    private static final int MEAN_APPENDED_BYTES = 64 << 10;
+    /** A head or directory is folded once for about this many appended bytes. The record cache usually folds it earlier. */
+    private static final int MEAN_APPENDED_BYTES = 16 << 10;
 
-    /** Replaces that in an urgent batch. A fold waits for the disk, and 35 MB/s of appends would need 500 of them a second. */
-    private static final int URGENT_MEAN_APPENDED_BYTES = 16 * MEAN_APPENDED_BYTES;
+    /** Replaces that for a page, which writes neither read nor cache. It keeps the fragments near the size of the compressed page. */
+    private static final int MEAN_PAGE_APPENDED_BYTES = 4 << 10;
+
+    /** Large fragments cause a fold only once in about this many appends. */
+    private static final int MIN_APPENDS_PER_FOLD = 8;
+
+    /** A row or a batch's appends to it are always folded above this size. */
+    private static final int MAX_UNFOLDED_BYTES = 64 << 10;
+
+    /** Replaces those in an urgent batch. A fold waits for the disk, and 35 MB/s of appends would need 500 of them a second. */
+    private static final int URGENT_MEAN_APPENDED_BYTES = 1 << 20;
 
     private static final long WRITE_STOP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -155,15 +164,17 @@ final class StoreWriter {
     }
 
     /**
-     * The record cache folds the rows that it holds. This bounds all others without a counter for each row: one grows to n times
-     * {@link #MEAN_APPENDED_BYTES} with a probability below exp(-n).
+     * The record cache folds the rows that it holds. This bounds all others without a counter for each row: one grows to n times its
+     * mean with a probability below exp(-n).
      */
     private static boolean isFoldDue(RowChange change, RandomGenerator random, boolean isUrgent) {
-        return RowTables.hasFields(change.key())
-                && change.value().length
-                        > (change.kind() == RowChange.Kind.APPEND
-                                ? random.nextInt(isUrgent ? URGENT_MEAN_APPENDED_BYTES : MEAN_APPENDED_BYTES)
-                                : MEAN_APPENDED_BYTES);
+        int byteCount = change.value().length;
+        if (!RowTables.hasFields(change.key()) || change.kind() != RowChange.Kind.APPEND) {
+            return RowTables.hasFields(change.key()) && byteCount > MAX_UNFOLDED_BYTES;
+        }
+        int meanBytes = change.key()[0] == RowTables.PAGES ? MEAN_PAGE_APPENDED_BYTES : MEAN_APPENDED_BYTES;
+        meanBytes = Math.clamp((long) MIN_APPENDS_PER_FOLD * byteCount, meanBytes, MAX_UNFOLDED_BYTES);
+        return byteCount > random.nextInt(isUrgent ? URGENT_MEAN_APPENDED_BYTES : meanBytes);
     }
 
     private RowChange foldChange(RowChange change) throws RocksDBException {

@@ -43,6 +43,9 @@ public final class CachePolicy {
     /** A hash tag's uses are spread over at least this many rows, as those of a typical player are, even if fewer are cached. */
     private static final int MIN_TAG_RECORD_COUNT = 32;
 
+    /** A hash tag's next use needs each of its directories and small heads this much more often than one of its pages. */
+    private static final double HEAD_PRIORITY_FACTOR = 16;
+
     /** A hit counts fully for a row of this size, and less for a larger one. */
     private static final double HIT_WEIGHT_BYTES = 1024;
 
@@ -62,8 +65,8 @@ public final class CachePolicy {
     private final HashTagTable tags;
     private final LongSupplier recordCount;
 
-    /** The recent share of uses whose hash tag had lost a record since its previous use. */
-    private double refaultShare;
+    /** By scope, the recent share of uses whose hash tag had lost such a record since its previous use. */
+    private final double[] refaultShares = new double[PreloadScope.values().length];
 
     private double threshold;
     private int thresholdEpoch;
@@ -80,7 +83,8 @@ public final class CachePolicy {
         long tagHash = computeTagHash(replicaId, tagPrefix);
         int slot = tags.findSlot(tagHash);
         slot = slot == HashTagTable.NO_SLOT ? tags.addTag(tagHash) : slot;
-        boolean isRefault = tags.pollEviction(slot);
+        boolean hasLostHead = tags.pollEviction(slot, PreloadScope.HEADS);
+        boolean hasLostPage = tags.pollEviction(slot, PreloadScope.PAGES);
         if (tags.getUseCount(slot) < MIN_REUSE_COUNT) {
             tags.addUse(slot, FIRST_USE_WEIGHT);
             return;
@@ -89,23 +93,24 @@ public final class CachePolicy {
         long fullRecordCount = Math.max(recordCount.getAsLong(), ring.getMaxUsedBytes() / MAX_BYTES_PER_RECORD);
         long halfLifeUseCount = Math.max(MIN_HALF_LIFE_USE_COUNT, fullRecordCount / RECORDS_PER_HALF_LIFE_USE);
         clock.advanceTime(halfLifeUseCount);
-        refaultShare += ((isRefault ? 1 : MIN_REFAULT_SHARE) - refaultShare) / halfLifeUseCount;
+        updateRefaultShare(PreloadScope.HEADS, hasLostHead, halfLifeUseCount);
+        updateRefaultShare(PreloadScope.PAGES, hasLostHead || hasLostPage, halfLifeUseCount);
     }
 
     /** Returns whether the uncached rows of a hash tag would be used more than the rows that they would displace. */
-    public boolean shouldPreload(int replicaId, int tagPrefix) {
+    public boolean shouldPreload(int replicaId, int tagPrefix, PreloadScope scope) {
         int slot = tags.findSlot(computeTagHash(replicaId, tagPrefix));
         return slot != HashTagTable.NO_SLOT
-                && !tags.isLoaded(slot)
+                && !tags.isLoaded(slot, scope)
                 && tags.getUseCount(slot) >= MIN_PRELOAD_USE_COUNT
-                && getTagPriority(slot) >= (1 + PRELOAD_REFAULT_PENALTY * refaultShare) * getThreshold();
+                && getTagPriority(slot) * (scope == PreloadScope.HEADS ? HEAD_PRIORITY_FACTOR : 1) >= (1 + PRELOAD_REFAULT_PENALTY * refaultShares[scope.ordinal()]) * getThreshold();
     }
 
-    /** Makes {@link #shouldPreload} false until one of the hash tag's records is evicted. */
-    public void recordPreload(int replicaId, int tagPrefix) {
+    /** Makes {@link #shouldPreload} false until one of the hash tag's records of {@code scope} is evicted. */
+    public void recordPreload(int replicaId, int tagPrefix, PreloadScope scope) {
         int slot = tags.findSlot(computeTagHash(replicaId, tagPrefix));
         if (slot != HashTagTable.NO_SLOT) {
-            tags.markLoaded(slot);
+            tags.markLoaded(slot, scope);
         }
     }
 
@@ -131,7 +136,7 @@ public final class CachePolicy {
         if (slot != HashTagTable.NO_SLOT) {
             tags.addRecordCount(slot, -1);
             if (isEviction) {
-                tags.markEvicted(slot);
+                tags.markEvicted(slot, PreloadScope.classifyRow(key));
             }
         }
     }
@@ -144,16 +149,24 @@ public final class CachePolicy {
         return shouldDecode(getPriority(compressedPage, key));
     }
 
+    private void updateRefaultShare(PreloadScope scope, boolean isRefault, long halfLifeUseCount) {
+        int index = scope.ordinal();
+        refaultShares[index] += ((isRefault ? 1 : MIN_REFAULT_SHARE) - refaultShares[index]) / halfLifeUseCount;
+    }
+
     private boolean shouldDecode(double priority) {
-        return refaultShare < MAX_FITTING_REFAULT_SHARE || priority >= MIN_DECODING_PRIORITY_RATIO * getThreshold();
+        return refaultShares[PreloadScope.PAGES.ordinal()] < MAX_FITTING_REFAULT_SHARE || priority >= MIN_DECODING_PRIORITY_RATIO * getThreshold();
     }
 
     /** A row ranks by its own hits or by its share of its hash tag's uses, so an active player keeps the pages it has yet to use. */
     private double getPriority(CacheEntry entry, byte[] key) {
         boolean isPage = key[0] == RowTables.PAGES;
         double hitWeight = HIT_WEIGHT_BYTES / (isPage ? NOMINAL_PAGE_BYTES : entry.getEntryBytes());
+        boolean isPreferred = key[0] == RowTables.DIRECTORIES
+                || (key[0] == RowTables.HEADS && entry.getEntryBytes() <= NOMINAL_PAGE_BYTES);
         double priority = Math.max(
-                hitWeight * clock.getCount(entry.getUseCounter()), getTagPriority(findSlot(entry.getReplicaId(), key)));
+                hitWeight * clock.getCount(entry.getUseCounter()),
+                (isPreferred ? HEAD_PRIORITY_FACTOR : 1) * getTagPriority(findSlot(entry.getReplicaId(), key)));
         return isPage && !entry.isCompressed() ? priority / DECODED_SIZE_RATIO : priority;
     }
 

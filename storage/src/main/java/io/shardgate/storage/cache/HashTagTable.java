@@ -11,21 +11,25 @@ final class HashTagTable {
 
     private static final int SET_SIZE = 4;
 
+    private static final int SCOPE_COUNT = PreloadScope.values().length;
+
     private final UseClock clock;
 
     /** Each element is a use counter below a fingerprint, which is never 0. */
     private final long[] counters;
 
     private final int[] recordCounts;
+
+    // Each has a bit for each scope of each slot.
     private final BitSet loadedSlots;
     private final BitSet evictedSlots;
 
     HashTagTable(long minSlotCount, UseClock clock) {
         this.clock = clock;
-        counters = new long[Integer.highestOneBit(Math.clamp(2 * minSlotCount, 16 * SET_SIZE, 1 << 30))];
+        counters = new long[Integer.highestOneBit(Math.clamp(2 * minSlotCount, 16 * SET_SIZE, 1 << 29))];
         recordCounts = new int[counters.length];
-        loadedSlots = new BitSet(counters.length);
-        evictedSlots = new BitSet(counters.length);
+        loadedSlots = new BitSet(SCOPE_COUNT * counters.length);
+        evictedSlots = new BitSet(SCOPE_COUNT * counters.length);
     }
 
     int findSlot(long tagHash) {
@@ -47,8 +51,8 @@ final class HashTagTable {
         }
         counters[leastUsedSlot] = getFingerprint(tagHash) << UseClock.COUNTER_BITS;
         recordCounts[leastUsedSlot] = 0;
-        loadedSlots.clear(leastUsedSlot);
-        evictedSlots.clear(leastUsedSlot);
+        loadedSlots.clear(SCOPE_COUNT * leastUsedSlot, SCOPE_COUNT * (leastUsedSlot + 1));
+        evictedSlots.clear(SCOPE_COUNT * leastUsedSlot, SCOPE_COUNT * (leastUsedSlot + 1));
         return leastUsedSlot;
     }
 
@@ -69,27 +73,31 @@ final class HashTagTable {
         recordCounts[slot] = Math.max(0, recordCounts[slot] + difference);
     }
 
-    /** Returns whether the tag was preloaded, and none of its records was evicted since. */
-    boolean isLoaded(int slot) {
-        return loadedSlots.get(slot);
+    /** Returns whether the tag's rows of {@code scope} were preloaded, and none of them was evicted since. */
+    boolean isLoaded(int slot, PreloadScope scope) {
+        return loadedSlots.get(getBitIndex(slot, scope));
     }
 
-    void markLoaded(int slot) {
-        loadedSlots.set(slot);
+    void markLoaded(int slot, PreloadScope scope) {
+        loadedSlots.set(getBitIndex(slot, scope));
     }
 
-    void markEvicted(int slot) {
-        loadedSlots.clear(slot);
-        evictedSlots.set(slot);
+    void markEvicted(int slot, PreloadScope scope) {
+        loadedSlots.clear(getBitIndex(slot, scope));
+        evictedSlots.set(getBitIndex(slot, scope));
     }
 
-    /** Returns whether one of the tag's records was evicted since the last call. */
-    boolean pollEviction(int slot) {
-        boolean wasEvicted = evictedSlots.get(slot);
+    /** Returns whether one of the tag's records of {@code scope} was evicted since the last call. */
+    boolean pollEviction(int slot, PreloadScope scope) {
+        boolean wasEvicted = evictedSlots.get(getBitIndex(slot, scope));
         if (wasEvicted) {
-            evictedSlots.clear(slot);
+            evictedSlots.clear(getBitIndex(slot, scope));
         }
         return wasEvicted;
+    }
+
+    private static int getBitIndex(int slot, PreloadScope scope) {
+        return SCOPE_COUNT * slot + scope.ordinal();
     }
 
     private int getFirstSlot(long tagHash) {

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.storage.cache.PreloadScope;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.CoalescedTask;
@@ -22,9 +23,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the rest of a player in the background after a miss, but only if the {@link CachePolicy} expects its rows to be used more
- * than those they displace. Applied writes cause misses too, so a follower is ready for a failover, and the target of a move for
- * the switch. It also loads a small imported shard whole.
+ * Loads the rest of a player's {@link PreloadScope} in the background after a miss, but only if the {@link CachePolicy} expects those
+ * rows to be used more than the ones they displace. Applied writes miss heads too, so a follower has what writes need after a failover,
+ * and the target of a move after the switch. It also loads the heads and directories of an imported shard, and a small one whole.
  */
 final class CachePreloader {
     /** The other threads of the read lane stay free for commands. */
@@ -36,14 +37,20 @@ final class CachePreloader {
     private static final int TASK_BYTES = 1 << 20;
     /** The share of the cache that one imported shard may fill whole. */
     private static final int WHOLE_SHARD_DIVISOR = 4;
+    /** The share of the cache that the directories and heads of a larger one may fill. */
+    private static final int DIRECTORY_DIVISOR = 2;
+
     /** A move does not wait for a backlog of which no task has finished for this long. */
     private static final long PROGRESS_TIMEOUT_NANOS = 10 * NodeContext.SECOND;
 
-    private record PlayerLoad(int tagPrefix, boolean decodesPages) {}
+    private record PlayerRequest(int tagPrefix, PreloadScope scope) {}
+
+    /** {@code mayLoadPages} concerns the hashes whose writes read pages. */
+    private record PlayerLoad(PlayerRequest request, boolean mayLoadPages, boolean decodesPages) {}
 
     /** What one replica has yet to load. */
     private static final class Backlog {
-        final LinkedHashSet<Integer> tagPrefixes = new LinkedHashSet<>();
+        final LinkedHashSet<PlayerRequest> requests = new LinkedHashSet<>();
 
         byte @Nullable [] nextRangeKey;
         /** The tables to load after that of {@code nextRangeKey}. */
@@ -51,17 +58,23 @@ final class CachePreloader {
 
         long remainingRangeBytes;
         boolean isLoadingRange;
+        boolean isWholeShard;
+        long directoryBytes;
         /** What its tasks have read since the backlog was last short. */
         long loadedBytes;
 
         long progressNanos;
 
+        /** The heads of a large shard get as much memory as its directories. Heads without those are the data itself. */
         Optional<byte[]> pollTableStartKey() {
-            return Optional.ofNullable(laterTables.poll()).map(RowTables::createStartKey);
+            if (!isWholeShard && laterTables.size() == 1) {
+                remainingRangeBytes = Math.min(remainingRangeBytes, directoryBytes);
+            }
+            return Optional.ofNullable(laterTables.poll()).filter(_ -> remainingRangeBytes > 0).map(RowTables::createStartKey);
         }
 
         boolean isLong() {
-            return nextRangeKey != null || isLoadingRange || tagPrefixes.size() > MAX_PLAYERS_PER_TASK / 4;
+            return nextRangeKey != null || isLoadingRange || requests.size() > MAX_PLAYERS_PER_TASK / 4;
         }
     }
 
@@ -90,26 +103,30 @@ final class CachePreloader {
 
     void handleMiss(ShardReplica replica, byte[] rowKey) {
         int tagPrefix = RowTables.getTagPrefix(rowKey);
-        if (!policy.shouldPreload(replica.getRows().cache().getReplicaId(), tagPrefix)) {
+        PreloadScope scope = PreloadScope.classifyRow(rowKey);
+        if (!policy.shouldPreload(replica.getRows().cache().getReplicaId(), tagPrefix, scope)) {
             return;
         }
         Backlog backlog = getBacklog(replica);
-        backlog.tagPrefixes.add(tagPrefix);
-        if (backlog.tagPrefixes.size() > MAX_WAITING_PLAYERS) {
-            backlog.tagPrefixes.removeFirst();
+        backlog.requests.add(new PlayerRequest(tagPrefix, scope));
+        if (backlog.requests.size() > MAX_WAITING_PLAYERS) {
+            backlog.requests.removeFirst();
         }
         requestTasks();
     }
 
-    /** Loads all keys of {@code replica} if it is small, and otherwise only the rows that its deletions need. */
+    /** Loads all keys of {@code replica} if it is small, and otherwise only the rows that its writes need. */
     void requestShard(ShardReplica replica) {
         Backlog backlog = getBacklog(replica);
-        backlog.remainingRangeBytes = context.cache().getCapacityBytes() / WHOLE_SHARD_DIVISOR;
+        long capacityBytes = context.cache().getCapacityBytes();
+        backlog.isWholeShard = replica.getSizeBytes() <= capacityBytes / WHOLE_SHARD_DIVISOR;
+        backlog.remainingRangeBytes = capacityBytes / (backlog.isWholeShard ? WHOLE_SHARD_DIVISOR : DIRECTORY_DIVISOR);
+        backlog.directoryBytes = 0;
         backlog.nextRangeKey = RowTables.createStartKey(RowTables.DELETIONS);
-        boolean isSmall = replica.getSizeBytes() <= backlog.remainingRangeBytes;
         backlog.laterTables.clear();
-        if (isSmall) {
-            Collections.addAll(backlog.laterTables, RowTables.HEADS, RowTables.PAGES);
+        Collections.addAll(backlog.laterTables, RowTables.DIRECTORIES, RowTables.HEADS);
+        if (backlog.isWholeShard) {
+            backlog.laterTables.add(RowTables.PAGES);
         }
         requestTasks();
     }
@@ -184,6 +201,7 @@ final class CachePreloader {
                 nextKey -> {
                     backlog.isLoadingRange = false;
                     backlog.remainingRangeBytes -= view.getReadBytes();
+                    backlog.directoryBytes += fromKey[0] == RowTables.DIRECTORIES ? view.getReadBytes() : 0;
                     backlog.nextRangeKey = backlog.remainingRangeBytes > 0
                             ? nextKey.or(backlog::pollTableStartKey).orElse(null)
                             : null;
@@ -194,11 +212,13 @@ final class CachePreloader {
     private boolean startPlayerTask(ShardReplica replica, Backlog backlog) {
         int replicaId = replica.getRows().cache().getReplicaId();
         List<PlayerLoad> loads = new ArrayList<>();
-        while (loads.size() < playersPerTask && !backlog.tagPrefixes.isEmpty()) {
-            int tagPrefix = backlog.tagPrefixes.removeFirst();
-            if (policy.shouldPreload(replicaId, tagPrefix)) {
-                policy.recordPreload(replicaId, tagPrefix);
-                loads.add(new PlayerLoad(tagPrefix, policy.shouldDecodePages(replicaId, tagPrefix)));
+        while (loads.size() < playersPerTask && !backlog.requests.isEmpty()) {
+            PlayerRequest request = backlog.requests.removeFirst();
+            int tagPrefix = request.tagPrefix;
+            if (policy.shouldPreload(replicaId, tagPrefix, request.scope)) {
+                boolean mayLoadPages = policy.shouldPreload(replicaId, tagPrefix, PreloadScope.PAGES);
+                policy.recordPreload(replicaId, tagPrefix, request.scope);
+                loads.add(new PlayerLoad(request, mayLoadPages, policy.shouldDecodePages(replicaId, tagPrefix)));
             }
         }
         if (loads.isEmpty()) {
@@ -255,8 +275,12 @@ final class CachePreloader {
 
     private static void loadPlayer(StoreView view, PlayerLoad load) {
         view.getLoadedRows().setDecodesScannedPages(load.decodesPages);
-        for (byte[] headKey : view.getLoadedRows().loadHeads(load.tagPrefix)) {
-            CommandEngine.prefetchValue(view, headKey);
+        for (byte[] headKey : view.getLoadedRows().loadHeads(load.request.tagPrefix)) {
+            if (load.request.scope == PreloadScope.PAGES) {
+                CommandEngine.prefetchValue(view, headKey);
+            } else {
+                CommandEngine.prefetchForWrites(view, headKey, load.mayLoadPages);
+            }
         }
     }
 }

@@ -26,6 +26,7 @@ final class ReplicaCache {
     /** Covers the pages of a hash of about 1.5 MB. */
     private static final int REMOVED_NODE_LIMIT = 256;
 
+    private static final int REMOVED_DIRECTORY_ROW_COUNT = 16;
     private static final int MISSED_WRITE_SLOT_COUNT = 256;
 
     private final RecordCache cache;
@@ -191,7 +192,10 @@ final class ReplicaCache {
             if (storeChange != null) {
                 return storeChange;
             }
-            missListener.accept(key);
+            // The write may not have needed its page, and its head causes the preload of what it did need.
+            if (key[0] != RowTables.PAGES) {
+                missListener.accept(key);
+            }
         } else if (change.kind() == RowChange.Kind.DELETE
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
@@ -283,6 +287,10 @@ final class ReplicaCache {
         }
         if (discard.key[0] == RowTables.PAGES) {
             removePages(discard.key, 1);
+        } else if (discard.key[0] == RowTables.DIRECTORIES) {
+            for (int rowIndex = 0; rowIndex < REMOVED_DIRECTORY_ROW_COUNT; rowIndex++) {
+                removeRecord(RowTables.extendKey(discard.key, rowIndex));
+            }
         } else if (discard.key[0] == RowTables.CHUNKS) {
             int chunkIndex = 0;
             while (removeRecord(RowTables.extendKey(discard.key, chunkIndex))) {

@@ -131,14 +131,14 @@ class RecordCacheTest {
         RecordCache cache = createCache(16 << 20);
         Random random = new Random(1);
         usePlayer(cache, -1, 3, 0);
-        assertThat(cache.getPolicy().shouldPreload(0, -1)).isTrue();
+        assertThat(cache.getPolicy().shouldPreload(0, -1, PreloadScope.PAGES)).isTrue();
 
         for (int step = 0; step < 5_000; step++) {
             usePlayer(cache, random.nextInt(500), 1, 10);
         }
         usePlayer(cache, -2, 3, 0);
 
-        assertThat(cache.getPolicy().shouldPreload(0, -2)).isFalse();
+        assertThat(cache.getPolicy().shouldPreload(0, -2, PreloadScope.PAGES)).isFalse();
     }
 
     private static void usePlayer(RecordCache cache, int player, int useCount, int pageCount) {
