@@ -117,7 +117,7 @@ final class PageDirectory {
     }
 
     private boolean isEnabled() {
-        return !RecentFields.IS_ENABLED && (hasRows || limits.createsDirectories());
+        return hasRows || limits.createsDirectories();
     }
 
     /** Returns whether the row has changed. */

@@ -52,7 +52,7 @@ final class PageSummary {
         if (encoded.length > maxBytes && fields.stream().anyMatch(PageSummary::isCounter)) {
             encoded = encodeFields(NAMES_FORM, sortedFields, field -> createSizeEntry(field.name(), field));
         }
-        if (encoded.length > maxBytes || RecentFields.LAYOUT.equals("fingerprints")) {
+        if (encoded.length > maxBytes) {
             encoded = encodeFields(FINGERPRINTS_FORM, fields, PageSummary::createFingerprintEntry);
         }
         return new PageSummary(encoded);

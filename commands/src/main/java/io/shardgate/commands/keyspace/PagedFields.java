@@ -1,10 +1,5 @@
 package io.shardgate.commands.keyspace;
 
-import io.shardgate.core.row.FieldRows;
-import io.shardgate.core.row.Records;
-import io.shardgate.core.row.RowChange;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.keyspace.KeyHead.Encoding;
@@ -45,9 +40,6 @@ final class PagedFields {
     private final KeyEntry entry;
     private final BitSet splitNodes;
     private long fieldCount;
-    private long recentCount;
-    private @Nullable RecentFields recentFields;
-    private @Nullable Map<Long, List<Field>> recentFieldsByLeaf;
     private boolean hasLongValues;
     private boolean hasDirectory;
     private boolean hasFormerRows;
@@ -72,7 +64,6 @@ final class PagedFields {
         if (payload.hasRemaining()) {
             isHeadStored = true;
             objectId = ObjectId.readId(payload);
-            recentCount = RecentFields.IS_ENABLED ? RowNumbers.readNumber(payload) : 0;
             int flags = payload.get();
             hasLongValues = (flags & LONG_VALUES_FLAG) != 0;
             hasDirectory = (flags & DIRECTORY_FLAG) != 0;
@@ -92,69 +83,15 @@ final class PagedFields {
     }
 
     byte @Nullable [] findValue(byte[] name) {
-        Field field = objectId == null ? null : findField(name, true);
+        Field field = objectId == null ? null : getPages().openPage(name).findField(name, true);
         if (field != null) {
             return loadValue(field);
         }
         return hasFormerRows ? keyspace.getFormerLayout().findField(rows, entry.key(), name) : null;
     }
 
-    private @Nullable Field findField(byte[] name, boolean needsValue) {
-        Field recent = recentCount == 0 ? null : getRecentFields().findField(name);
-        if (recent == null) {
-            return getPages().openPage(name).findField(name, needsValue);
-        }
-        return recent.kind() == Field.Kind.DELETION ? null : recent;
-    }
-
-    private RecentFields getRecentFields() {
-        if (recentFields == null) {
-            recentFields = new RecentFields(rows, createKeyPrefix(RecentFields.TABLE));
-        }
-        return recentFields;
-    }
-
-    private @Nullable Field replaceRecentField(byte[] name, @Nullable Field field) {
-        Field recent = recentCount == 0 ? null : getRecentFields().findField(name);
-        Field previous = recent == null
-                ? getPages().openPage(name).findField(name, false)
-                : recent.kind() == Field.Kind.DELETION ? null : recent;
-        if (field != null || previous != null) {
-            recentCount += recent == null ? 1 : 0;
-            getRecentFields().putField(field == null ? Field.createDeletion(name) : field);
-        }
-        return previous;
-    }
-
-    private void saveRecentFields() {
-        getRecentFields().saveChanges();
-        if (RecentFields.LAYOUT.equals("recent") && recentCount > 16 + fieldCount / 8) {
-            for (Field field : getRecentFields().listFields()) {
-                getPages().openPage(field.name()).replaceField(field.name(), field.kind() == Field.Kind.DELETION ? null : field);
-                getRecentFields().deleteRow(field.name());
-            }
-            recentCount = 0;
-        }
-    }
-
-    /** Returns a page with its recent fields. */
-    private FieldRecord loadPage(long node) {
-        if (recentCount > 0 && recentFieldsByLeaf == null) {
-            recentFieldsByLeaf = getRecentFields().listFields().stream()
-                    .collect(Collectors.groupingBy(field -> getPages().findLeaf(RowKeys.computeFieldPosition(field.name()))));
-        }
-        FieldRecord page = getPages().loadPage(node);
-        List<Field> fields = recentFieldsByLeaf == null ? null : recentFieldsByLeaf.get(node);
-        if (fields == null) {
-            return page;
-        }
-        fields.sort(Comparator.comparing(field -> field.kind() != Field.Kind.DELETION));
-        RowChange change = new RowChange(RowChange.Kind.APPEND, KeyHead.NO_BYTES, FieldRows.encodeFragment(KeyHead.NO_BYTES, fields));
-        return new FieldRecord(requireNonNull(Records.applyChange(page.bytes(), false, change)));
-    }
-
     boolean hasField(byte[] name) {
-        return (objectId != null && findField(name, false) != null)
+        return (objectId != null && getPages().openPage(name).findField(name, false) != null)
                 || (hasFormerRows && keyspace.getFormerLayout().findField(rows, entry.key(), name) != null);
     }
 
@@ -187,29 +124,16 @@ final class PagedFields {
         for (Field field : changedFields) {
             fieldCount += field.kind() == Field.Kind.DELETION ? 0 : 1;
         }
-        if (RecentFields.LAYOUT.equals("fields")) {
-            pages.writePages(HashPages.ROOT_NODE, List.of(), List.of());
-            saveLongValues(carriedFields).forEach(getRecentFields()::putField);
-            saveLongValues(changedFields).forEach(getRecentFields()::putField);
-            recentCount = fieldCount + 1;
-            return;
-        }
         pages.writePages(HashPages.ROOT_NODE, saveLongValues(carriedFields), saveLongValues(changedFields));
     }
 
     void saveChanges() {
-        if (RecentFields.IS_ENABLED) {
-            saveRecentFields();
-        }
         getPages().saveChanges();
         hasDirectory = getPages().hasDirectory();
         byte[] splitBits = splitNodes.toByteArray();
-        ByteBuffer payload = ByteBuffer.allocate(4 * RowNumbers.MAX_BYTES + 1 + splitBits.length);
+        ByteBuffer payload = ByteBuffer.allocate(3 * RowNumbers.MAX_BYTES + 1 + splitBits.length);
         RowNumbers.writeNumber(payload, fieldCount);
         requireNonNull(objectId).writeId(payload);
-        if (RecentFields.IS_ENABLED) {
-            RowNumbers.writeNumber(payload, recentCount);
-        }
         payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0) | (hasDirectory ? DIRECTORY_FLAG : 0))).put(splitBits);
         byte[] header =
                 keyspace.encodeHeader(entry, Encoding.PAGED_HASH, hasFormerRows, RowNumbers.copyWrittenBytes(payload));
@@ -222,9 +146,6 @@ final class PagedFields {
     void freeRows() {
         if (objectId != null) {
             openPages().freeRows();
-            if (RecentFields.IS_ENABLED) {
-                rows.discardPrefix(createKeyPrefix(RecentFields.TABLE));
-            }
         }
         if (hasLongValues) {
             rows.discardPrefix(createKeyPrefix(RowTables.CHUNKS));
@@ -260,7 +181,7 @@ final class PagedFields {
         prefetchPages();
         for (long position = 0; objectId != null && position < END_POSITION; ) {
             long node = getPages().findLeaf((int) position);
-            FieldRecord page = loadPage(node);
+            FieldRecord page = getPages().loadPage(node);
             rows.getBudget().addExaminedBytes(page.getBodyBytes());
             visitor.accept(page);
             position = HashPages.getEndPosition(node);
@@ -292,9 +213,8 @@ final class PagedFields {
 
     /** Returns whether the page had the field. */
     private boolean replaceInPage(byte[] name, byte @Nullable [] value) {
-        HashPages openedPages = getPages();
-        Field field = value == null ? null : saveLongValue(Field.createValue(name, value));
-        Field previous = RecentFields.IS_ENABLED ? replaceRecentField(name, field) : openedPages.openPage(name).replaceField(name, field);
+        EditedFields page = getPages().openPage(name);
+        Field previous = page.replaceField(name, value == null ? null : saveLongValue(Field.createValue(name, value)));
         if (previous != null && previous.kind() == Field.Kind.REFERENCE) {
             LongValue.decodeReference(previous.value()).freeChunks(rows);
             getListedReferences().replaceField(previous.value(), null);
@@ -387,7 +307,7 @@ final class PagedFields {
         private void loadNextPage() {
             long firstPosition = nextPosition;
             long node = getPages().findLeaf((int) firstPosition);
-            loadPage(node).listFields().stream()
+            getPages().loadPage(node).listFields().stream()
                     .map(field -> new PositionedField(
                             Integer.toUnsignedLong(RowKeys.computeFieldPosition(field.name())), field))
                     .filter(field -> field.position() >= firstPosition)
