@@ -1,5 +1,10 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.keyspace.DirectoryAudit;
+import java.util.HashSet;
+import java.util.Set;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.core.row.RowReader;
 import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.core.codec.FormatLevels;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -24,14 +29,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A shard in a sorted map. It fails a test that reads or writes a discarded range. */
-final class InMemoryShard implements RecordReader {
+/** A shard in a sorted map. It fails a test that reads or writes a discarded range, or leaves a page that differs from its summary. */
+final class InMemoryShard implements RecordReader, RowReader {
     static final long RETENTION_MILLIS = 60_000;
     static final long START_MILLIS = 1_800_000_000_000L;
 
     CommandEngine engine = new CommandEngine(RETENTION_MILLIS);
     final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     final List<RowChange> discardedRanges = new ArrayList<>();
+    final Set<Byte> lookedUpTables = new HashSet<>();
     long timeMillis = START_MILLIS;
     int formatLevel = FormatLevels.MAX_SUPPORTED;
     long sequence;
@@ -152,10 +158,16 @@ final class InMemoryShard implements RecordReader {
     @Override
     public ByteBuffer findRecord(byte[] key) {
         lookupCount++;
+        lookedUpTables.add(key[0]);
         lookupListener.run();
         cancelAtRandom();
         checkNotDiscarded(key);
         return Records.decodeRow(key, rows.get(key));
+    }
+
+    @Override
+    public byte[] getRow(byte[] key) {
+        return rows.get(key);
     }
 
     @Override
@@ -202,6 +214,10 @@ final class InMemoryShard implements RecordReader {
                 return changedRow != null && sequence % 5 == 0 ? Records.normalizeRow(key, changedRow) : changedRow;
             });
         }
+        changes.stream()
+                .filter(change -> change.key()[0] == RowTables.PAGES && change.kind() != RowChange.Kind.DISCARD_RANGE)
+                .filter(change -> !isDiscarded(change.key()))
+                .forEach(change -> assertThat(DirectoryAudit.findDifference(this, change.key())).isEmpty());
     }
 
     private <T> T retryCancelled(Supplier<T> execution) {
@@ -221,10 +237,13 @@ final class InMemoryShard implements RecordReader {
     }
 
     private void checkNotDiscarded(byte[] key) {
-        for (RowChange range : discardedRanges) {
-            if (Arrays.compareUnsigned(key, range.key()) >= 0 && Arrays.compareUnsigned(key, range.value()) < 0) {
-                throw new AssertionError("row " + Arrays.toString(key) + " is in a discarded range");
-            }
+        if (isDiscarded(key)) {
+            throw new AssertionError("row " + Arrays.toString(key) + " is in a discarded range");
         }
+    }
+
+    private boolean isDiscarded(byte[] key) {
+        return discardedRanges.stream()
+                .anyMatch(range -> Arrays.compareUnsigned(key, range.key()) >= 0 && Arrays.compareUnsigned(key, range.value()) < 0);
     }
 }

@@ -1,5 +1,9 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.codec.FormatLevels;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.Parameter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,14 +26,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Checks the lookups and logged bytes that the row layout exists for. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class RowLayoutTest {
     private static final String PROFILE = "{p1234567}:profile";
     private static final String INVENTORY = "{p1234567}:inventory";
 
     private final InMemoryShard shard = new InMemoryShard();
 
+    @Parameter
+    boolean hasDirectories;
+
     @BeforeEach
     void createPlayer() {
+        shard.formatLevel = FormatLevels.PAGE_DIRECTORIES - (hasDirectories ? 0 : 1);
         shard.sequence = 1_000_000_000;
         shard.runLine("HSET " + PROFILE + " gold 1000000");
         for (int i = 0; i < 15; i++) {
@@ -51,7 +61,7 @@ class RowLayoutTest {
                     .startsWith("*2 :1");
             loggedBytes += shard.lastEntryBytes;
         }
-        assertThat(loggedBytes / 1_000).isLessThan(240);
+        assertThat(loggedBytes / 1_000).isLessThan(hasDirectories ? 275 : 240);
         assertThat(shard.scanCount).isZero();
     }
 
@@ -134,9 +144,9 @@ class RowLayoutTest {
     @Test
     void deletingLargeHashIsOneRangeDeletion() {
         assertThat(shard.runLine("DEL " + INVENTORY)).isEqualTo(":1");
-        assertThat(shard.lastEntryBytes).isLessThan(140);
+        assertThat(shard.lastEntryBytes).isLessThan(hasDirectories ? 170 : 140);
         assertThat(shard.discardedRanges).hasSize(1);
-        assertThat(shard.countRows("@")).isZero();
+        assertThat(shard.countRows("@I")).isZero();
         assertThat(shard.scanCount).isZero();
     }
 
@@ -165,12 +175,14 @@ class RowLayoutTest {
                 .mapToObj(index -> "f" + index)
                 .filter(name -> RowKeys.computeFieldPosition(name.getBytes(ISO_8859_1)) >>> 24 == 0)
                 .forEach(name -> shard.runCommand("HSET", "copy", name, "x".repeat(500)));
+        // A summary rounds the sizes of its fields down.
+        int maxPageBytes = LayoutLimits.DEFAULT.pageBytes() / 4 * (hasDirectories ? 5 : 4);
 
         assertThat(shard.runLine("HGETALL copy").length()).isGreaterThan(300_000);
         assertThat(shard.rows
                         .subMap(RowTables.createStartKey(RowTables.PAGES), RowTables.createEndKey(RowTables.PAGES))
                         .values())
-                .allMatch(row -> FieldRecord.foldRow(row).getBodyBytes() <= LayoutLimits.DEFAULT.pageBytes());
+                .allMatch(row -> FieldRecord.foldRow(row).getBodyBytes() <= maxPageBytes);
     }
 
     @Test
@@ -187,7 +199,7 @@ class RowLayoutTest {
     private List<String> listLoggedFields() {
         List<String> fields = new ArrayList<>();
         for (RowChange change : shard.lastEntry) {
-            if (RowTables.hasFields(change.key())) {
+            if (change.key()[0] == RowTables.HEADS || change.key()[0] == RowTables.PAGES) {
                 FieldRows.listFragments(change.value()).stream()
                         .skip(change.kind() == RowChange.Kind.PUT ? 1 : 0)
                         .flatMap(fragment -> Field.decodeEntries(

@@ -28,6 +28,9 @@ class ActivePlayerTest {
     /** Covers the heads of a player and one page. */
     private static final long MAX_MISS_BYTES = 18 << 10;
 
+    /** Covers the heads of a player and its directory. */
+    private static final long MAX_WRITE_MISS_BYTES = 2 << 10;
+
     private final Scenario scenario = new Scenario(2, 1);
 
     ActivePlayerTest() {
@@ -42,7 +45,19 @@ class ActivePlayerTest {
     }
 
     @Test
+    void writesNeedNoWorkerWhileTheHeadsAndDirectoriesFit() {
+        long taskCount = countWorkerTasks();
+
+        for (int player = 0; player < PLAYER_COUNT; player++) {
+            buyItem(player, player);
+        }
+
+        assertThat(countWorkerTasks()).isEqualTo(taskCount);
+    }
+
+    @Test
     void firstWriteLoadsOnlyItsRowsAndOnlyOnThePrimary() {
+        evictAllRows();
         long taskCount = countWorkerTasks();
         long loadedBytes = countLoadedBytes();
 
@@ -50,7 +65,7 @@ class ActivePlayerTest {
         scenario.runForMillis(1_000);
 
         assertThat(countWorkerTasks() - taskCount).isOne();
-        assertThat(countLoadedBytes() - loadedBytes).isBetween(1L, MAX_MISS_BYTES);
+        assertThat(countLoadedBytes() - loadedBytes).isBetween(1L, MAX_WRITE_MISS_BYTES);
     }
 
     @Test
@@ -78,8 +93,38 @@ class ActivePlayerTest {
     }
 
     @Test
-    void repeatedWritesLoadTheWholePlayer() {
+    void repeatedWritesLoadNoPage() {
+        evictAllRows();
+        long loadedBytes = countLoadedBytes();
+
         activatePlayer();
+
+        assertWritesNeedNoWorker(0);
+        // The primary loads the rows for its commands, and each member preloads them.
+        assertThat(countLoadedBytes() - loadedBytes).isBetween(1L, 4 * MAX_WRITE_MISS_BYTES);
+    }
+
+    @Test
+    void repeatedWritesLoadThePagesOfAHashWithoutADirectoryOnEveryMember() {
+        sendWrite("HSET {a0}:flags"
+                + IntStream.range(0, 1_000).mapToObj(flag -> " f" + flag + " 1").collect(Collectors.joining()));
+        evictAllRows();
+        activatePlayer();
+        replacePrimary();
+        long taskCount = countWorkerTasks();
+
+        for (int flag = 0; flag < 30; flag++) {
+            sendWrite("HINCRBY {a0}:flags f" + flag + " 1");
+        }
+
+        assertThat(countWorkerTasks()).isEqualTo(taskCount);
+    }
+
+    @Test
+    void repeatedReadsLoadTheWholePlayer() {
+        evictAllRows();
+        activatePlayer();
+        readItem();
 
         assertNoWorkerIsNeeded(0);
     }
@@ -151,12 +196,14 @@ class ActivePlayerTest {
 
     @Test
     void newPrimaryHasTheActivePlayers() {
+        evictAllRows();
         activatePlayer();
-        StorageHost primary = scenario.getPrimary(0);
-        primary.killProcess();
-        scenario.awaitFailover(primary);
+        replacePrimary();
 
-        assertNoWorkerIsNeeded(0);
+        assertWritesNeedNoWorker(0);
+        long taskCount = countWorkerTasks();
+        sendWrite("SET {a0}:mail 1");
+        assertThat(countWorkerTasks()).isEqualTo(taskCount);
     }
 
     @Test
@@ -169,12 +216,14 @@ class ActivePlayerTest {
         scenario.awaitMove(moveId);
         assertThat(scenario.fetchShard(0).groupId()).isOne();
 
-        assertNoWorkerIsNeeded(0);
+        assertWritesNeedNoWorker(0);
     }
 
     @Test
     void jobsThatReadEveryPlayerDoNotEvictAnActiveOne() {
+        evictAllRows();
         activatePlayer();
+        readItem();
         for (int index = 0; index < 2 * PLAYER_COUNT; index++) {
             scenario.runCommand("HGETALL", "{a" + (1 + index % (PLAYER_COUNT - 1)) + "}:items");
             scenario.runCommand("SCAN", "0", "COUNT", "1000");
@@ -186,8 +235,10 @@ class ActivePlayerTest {
 
     @Test
     void singleWritesToEveryPlayerNeitherPreloadThemNorEvictAnIdleActiveOne() {
+        evictAllRows();
         depositGold(14);
         activatePlayer();
+        readItem();
         scenario.runForMillis(100);
         long preloadCount = countPreloads();
 
@@ -217,6 +268,7 @@ class ActivePlayerTest {
 
         for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
             assertThat(member.getDisk().listRows(RowTables.HEADS)).allMatch(row -> row.length < 200);
+            assertThat(member.getDisk().listRows(RowTables.DIRECTORIES)).allMatch(row -> row.length < 3_000);
             assertThat(member.getDisk().listRows(RowTables.PAGES)).allMatch(row -> row.length < 25_000);
         }
     }
@@ -234,10 +286,41 @@ class ActivePlayerTest {
         assertThat(sendWrite(requestId, increment).getText()).isEqualTo("1001");
     }
 
-    /** Uses player 0 three times, which is the minimum for a preload. The last use misses one of its pages. */
+    /** Uses player 0 three times, which is the minimum for a preload. */
     private void activatePlayer() {
         depositGold(2);
         buyItem(0, 0);
+    }
+
+    /** Misses a page of player 0 on each member that answers reads. */
+    private void readItem() {
+        for (int index = 0; index < 8; index++) {
+            scenario.runCommand("HGET", "{a0}:items", "i0");
+        }
+    }
+
+    /** Replaces the cached rows of all players by those of hash tags that are used more. */
+    private void evictAllRows() {
+        for (int index = 0; index < 1_500; index++) {
+            sendWrite("SET filler" + index / 3 + " " + "x".repeat(3_000));
+        }
+        scenario.runForMillis(1_000);
+    }
+
+    private void replacePrimary() {
+        scenario.runForMillis(100);
+        StorageHost primary = scenario.getPrimary(0);
+        primary.killProcess();
+        scenario.awaitFailover(primary);
+    }
+
+    private void assertWritesNeedNoWorker(int player) {
+        scenario.runForMillis(100);
+        long taskCount = countWorkerTasks();
+        for (int item = 0; item < 30; item++) {
+            buyItem(player, item);
+        }
+        assertThat(countWorkerTasks()).isEqualTo(taskCount);
     }
 
     private void depositGold(int writeCount) {

@@ -27,6 +27,7 @@ class SimulationTest {
             "restore.clusterCreated",
             "restore.archiveRestored",
             "balancer.started",
+            "store.directoryChange",
             "admin.UpgradeCluster.Done");
 
     /** The rarest of these occurs in about 1% of the seeds, so the first ones can miss it. */

@@ -131,6 +131,10 @@ final class HashPages {
         return (node + 1 - (1L << depth)) << (Integer.SIZE - depth);
     }
 
+    static boolean isMarker(FieldRecord record) {
+        return record.getBodyStart() > FieldRecord.HEADER_OFFSET;
+    }
+
     /** Lets the reader load all pages together, unless there are too many for that. */
     void prefetchPages(boolean needsAllPages) {
         if (splitNodes.cardinality() < HEAD_NODE_LIMIT - 1) {
@@ -346,7 +350,7 @@ final class HashPages {
             return false;
         }
         PageSummary summary = directory.findSummary(node);
-        return summary == null ? loadPage(node).getBodyStart() > FieldRecord.HEADER_OFFSET : summary.isSplitNode();
+        return summary == null ? isMarker(loadPage(node)) : summary.isSplitNode();
     }
 
     private boolean needsSplit(long node, PageSize size) {

@@ -94,7 +94,7 @@ final class PageDirectory {
     void saveChanges() {
         boolean hasSavedRow = false;
         while (!changedSummaries.isEmpty()) {
-            long rowIndex = changedSummaries.firstKey() >>> ROW_NODE_BITS;
+            long rowIndex = getRowIndex(changedSummaries.firstKey());
             SortedMap<Long, @Nullable PageSummary> summaries = changedSummaries.headMap((rowIndex + 1) << ROW_NODE_BITS);
             hasSavedRow |= saveRow(rowIndex, summaries);
             summaries.clear();
@@ -151,7 +151,7 @@ final class PageDirectory {
     }
 
     private @Nullable Field findStoredField(long node) {
-        FieldRecord row = findRow(node >>> ROW_NODE_BITS);
+        FieldRecord row = findRow(getRowIndex(node));
         return row == null ? null : row.findField(createName(node));
     }
 
@@ -168,7 +168,11 @@ final class PageDirectory {
         return RowTables.extendKey(keyPrefix, rowIndex);
     }
 
-    private static byte[] createName(long node) {
+    static long getRowIndex(long node) {
+        return node >>> ROW_NODE_BITS;
+    }
+
+    static byte[] createName(long node) {
         return new byte[] {(byte) (node & ((1 << ROW_NODE_BITS) - 1))};
     }
 }

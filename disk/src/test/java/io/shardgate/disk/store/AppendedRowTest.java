@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import org.junit.jupiter.api.Test;
 import static io.shardgate.disk.DiskFixtures.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +88,24 @@ class AppendedRowTest {
                     .isEqualTo(encodeFields(createGold(), createState(-1, false)));
         }
         assertStoredRowIsSmall();
+    }
+
+    @Test
+    void pagesThatNoCacheHoldsKeepFewFragments() throws Exception {
+        List<byte[]> pageKeys =
+                IntStream.range(0, 100).mapToObj(index -> encodeText("@page" + index)).toList();
+        byte[] fragment = encodeFields(Field.createValue(encodeText("item"), new byte[200]));
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            for (int sequence = 1; sequence <= 300; sequence++) {
+                RowChange.Kind kind = sequence == 1 ? RowChange.Kind.PUT : RowChange.Kind.APPEND;
+                store.applyBatch(
+                        pageKeys.stream().map(key -> new RowChange(kind, key, fragment)).toList(), sequence);
+            }
+
+            assertThat(pageKeys.stream().mapToInt(key -> DiskFixtures.readRow(store, key).length).average().orElseThrow())
+                    .isLessThan(6_000);
+        }
     }
 
     private static ShardStore createStore(CatalogFixture fixture) throws IOException {

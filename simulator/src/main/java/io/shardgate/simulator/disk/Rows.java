@@ -1,5 +1,8 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.commands.keyspace.DirectoryAudit;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.core.row.RowKey;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.Records;
@@ -22,6 +25,8 @@ final class Rows implements RowReader {
 
     /** No command reads this row, so it makes a replica different without making a reply wrong. */
     private static final byte[] EXTRA_KEY = {'Z'};
+
+    private static final int MAX_UNFOLDED_PAGE_BYTES = 24 << 10;
 
     private final TreeMap<byte[], Row> rowsByKey;
     private final TreeMap<byte[], byte[]> discardedRanges;
@@ -91,15 +96,25 @@ final class Rows implements RowReader {
         for (RowChange change : changes) {
             switch (change.kind()) {
                 case PUT, PUT_UNCACHED -> putRow(change.key(), change.value());
-                case APPEND ->
-                    putRow(
-                            change.key(),
-                            requireNonNull(Records.applyChangeToRow(requireNonNull(getRow(change.key())), change)));
+                case APPEND -> appendToRow(change);
                 case DELETE -> subtractRow(change.key(), rowsByKey.remove(change.key()));
                 case DISCARD_RANGE -> discardRange(change.key(), change.value());
             }
         }
         sequence = newSequence;
+    }
+
+    /** Checks the pages that the applied {@code changes} have left. */
+    void checkSummaries(List<RowChange> changes) {
+        changes.stream()
+                .filter(change -> change.key()[0] == RowTables.PAGES && change.kind() != RowChange.Kind.DISCARD_RANGE)
+                .map(change -> new RowKey(change.key()))
+                .distinct()
+                .filter(key -> !isDiscarded(key.bytes()))
+                .flatMap(key -> DirectoryAudit.findDifference(this, key.bytes()).stream())
+                .forEach(difference -> {
+                    throw new InvariantViolation("SummaryDescribesPage", difference);
+                });
     }
 
     /** Adds or replaces a row that {@link #getDigest} ignores. */
@@ -117,9 +132,21 @@ final class Rows implements RowReader {
         discardedKeys.clear();
     }
 
-    private void putRow(byte[] key, byte[] value) {
+    /** As the real store does, it folds the pages that no cache holds. */
+    private void appendToRow(RowChange change) {
+        byte[] key = change.key();
+        byte[] row = requireNonNull(Records.applyChangeToRow(requireNonNull(getRow(key)), change));
+        boolean isFoldDue = key[0] == RowTables.PAGES && row.length > MAX_UNFOLDED_PAGE_BYTES;
+        putRow(key, isFoldDue ? Records.normalizeRow(key, row) : row);
+    }
+
+    private boolean isDiscarded(byte[] key) {
         Map.Entry<byte[], byte[]> range = discardedRanges.floorEntry(key);
-        if (range != null && Arrays.compareUnsigned(key, range.getValue()) < 0) {
+        return range != null && Arrays.compareUnsigned(key, range.getValue()) < 0;
+    }
+
+    private void putRow(byte[] key, byte[] value) {
+        if (isDiscarded(key)) {
             throw new InvariantViolation("NoWriteToDiscardedRange", "key=" + ValueFormatter.formatValue(key));
         }
         long hash = (Arrays.hashCode(key) * 0x9E3779B97F4A7C15L + Arrays.hashCode(Records.normalizeRow(key, value)))

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.core.row.RowTables;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointFailedException;
@@ -66,7 +67,11 @@ final class SimulatedShardStore implements ShardStore {
             disk.checkUsage(false, storeId + " got sequence=" + sequence + " after " + rows.getSequence());
         }
         rows.applyBatch(changes, sequence);
+        rows.checkSummaries(changes);
         disk.host.recordBatch(changes);
+        if (changes.stream().anyMatch(change -> change.key()[0] == RowTables.DIRECTORIES)) {
+            disk.context.coverage().countEvent("store.directoryChange");
+        }
         if (random.nextBoolean(0.1)) {
             rows.purgeDiscardedRows();
             durableRows.purgeDiscardedRows();
