@@ -1,10 +1,10 @@
 package io.shardgate.commands;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.keyspace.ChunkedValue;
 import io.shardgate.commands.keyspace.KeyLock;
 import io.shardgate.commands.keyspace.SipHash;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
@@ -22,13 +22,12 @@ public final class WriteRequest {
     final long randomSeed;
     List<ChunkedValue> chunkedValues = List.of();
     boolean lacksStartTime;
-    int formatLevel = FormatLevels.MIN_RUNNING;
 
     private final byte[][] arguments;
     private @Nullable DataCommand command;
     private long digest;
     private boolean isYielding;
-    private boolean usesReceipts;
+    private int formatLevel = FormatLevels.MIN_RUNNING;
 
     public WriteRequest(byte[] requestId, byte[][] arguments) {
         this(requestId, arguments, 0);
@@ -39,11 +38,6 @@ public final class WriteRequest {
         this.requestId = requestId;
         randomSeed = SipHash.computeHash(nonce, requestId);
         this.arguments = arguments;
-    }
-
-    /** Lets the write use the layouts of the shard's {@code formatLevel}. */
-    public void setFormatLevel(int formatLevel) {
-        this.formatLevel = formatLevel;
     }
 
     /** Returns the values that {@link CommandEngine#speculateWrite} selected to be logged ahead of the write. */
@@ -141,13 +135,13 @@ public final class WriteRequest {
         return isYielding;
     }
 
-    /** Needs {@link io.shardgate.core.codec.FormatLevels#TRANSACTION_RECEIPTS}. */
-    public void enableReceipts() {
-        usesReceipts = true;
+    /** The write may store only what the group's committed {@code formatLevel} permits. */
+    public void setFormatLevel(int formatLevel) {
+        this.formatLevel = formatLevel;
     }
 
-    boolean usesReceipts() {
-        return usesReceipts;
+    public int getFormatLevel() {
+        return formatLevel;
     }
 
     /** Throws CommandException if the arguments are not a valid write. */
