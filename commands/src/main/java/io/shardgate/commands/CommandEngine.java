@@ -191,7 +191,7 @@ public final class CommandEngine {
     private Keyspace createWriteKeyspace(RecordReader reader, WriteRequest request, TimeBounds time) {
         return new Keyspace(
                 new RowBuffer(reader, true),
-                limits.withFormatLevel(request.formatLevel),
+                limits.withFormatLevel(request.getFormatLevel()),
                 FORMER_LAYOUT,
                 new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), request.randomSeed));
     }

@@ -1,5 +1,7 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.core.codec.FormatLevels;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.core.row.RecordReader;
@@ -33,7 +35,7 @@ public final class EngineWarmUp implements RowReader {
             "HINCRBY {p}a level 1",
             "HSET {p}b"
                     + IntStream.range(0, 70)
-                            .mapToObj(index -> " f" + index + " 1")
+                            .mapToObj(index -> " f" + index + " " + (index % 2 == 0 ? LONG_VALUE : "1"))
                             .collect(Collectors.joining()),
             "TXN 4 HSET {p}b sword " + LONG_VALUE + " 3 HDEL {p}b f1",
             "SET {p}c " + LONG_VALUE,
@@ -59,11 +61,10 @@ public final class EngineWarmUp implements RowReader {
                 .toList();
         for (int round = 0; round < ROUND_COUNT; round++) {
             for (byte[][] arguments : commands) {
-                WriteResult result = engine.executeWrite(
-                        RecordReader.wrapRows(shard),
-                        RequestIds.generateUuidV7(TIME_MILLIS, idSource),
-                        arguments,
-                        TIME_MILLIS);
+                WriteRequest request = new WriteRequest(RequestIds.generateUuidV7(TIME_MILLIS, idSource), arguments);
+                request.setFormatLevel(FormatLevels.MAX_SUPPORTED);
+                WriteResult result =
+                        engine.executeWrite(RecordReader.wrapRows(shard), request, TimeBounds.createExact(TIME_MILLIS));
                 if (result.reply()[0] == '-') {
                     throw new IllegalStateException("a sample write got reply=" + new String(result.reply(), US_ASCII));
                 }

@@ -41,8 +41,8 @@ public final class FormatLevels {
     /** The first level at which each side of a committed transaction keeps a receipt. */
     public static final int TRANSACTION_RECEIPTS = 5;
 
-    /** The first level at which a write to a large hash stores only its own fields. */
-    public static final int INCREMENTAL_HASH_WRITES = 6;
+    /** The first level at which a large hash has a directory. An earlier release would not update it. */
+    public static final int PAGE_DIRECTORIES = 6;
 
     /** The first level at which a log needs one write for each sync. */
     public static final int SINGLE_WRITE_LOG_SYNCS = 6;
