@@ -28,6 +28,9 @@ final class PageSummary {
     /** A new summary takes at most this part of its page's size, which bounds what it adds to the tables and the cache. */
     private static final int PAGE_BYTES_PER_SUMMARY_BYTE = 24;
 
+    /** It may take this much for each field instead, which is little more than fingerprints would take. */
+    private static final int MIN_BYTES_PER_FIELD = 5;
+
     /** Allows for the first name, which shares no prefix. */
     private static final int FIRST_ENTRY_BYTES = 24;
 
@@ -45,12 +48,10 @@ final class PageSummary {
 
     /** Returns the most exact summary of a page's {@code fields} that is small enough, or else their fingerprints. */
     static PageSummary summarizeFields(List<Field> fields) {
-        int maxBytes = computeMaxBytes(FieldRows.computeBodyBytes(fields));
-        List<Field> sortedFields = new ArrayList<>(fields);
-        sortedFields.sort((first, second) -> Arrays.compareUnsigned(first.name(), second.name()));
-        byte[] encoded = encodeFields(NAMES_FORM, sortedFields, PageSummary::createNameEntry);
+        int maxBytes = computeMaxBytes(new PageSize(FieldRows.computeBodyBytes(fields), fields.size()));
+        byte[] encoded = encodeFields(NAMES_FORM, fields, PageSummary::createNameEntry);
         if (encoded.length > maxBytes && fields.stream().anyMatch(PageSummary::isCounter)) {
-            encoded = encodeFields(NAMES_FORM, sortedFields, field -> createSizeEntry(field.name(), field));
+            encoded = encodeFields(NAMES_FORM, fields, field -> createSizeEntry(field.name(), field));
         }
         if (encoded.length > maxBytes) {
             encoded = encodeFields(FINGERPRINTS_FORM, fields, PageSummary::createFingerprintEntry);
@@ -121,7 +122,7 @@ final class PageSummary {
 
     /** Returns whether changes have made the summary so large that it should be built again from its page of {@code size}. */
     boolean isOversized(PageSize size) {
-        return bytes.length > 2 * computeMaxBytes(size.bodyBytes());
+        return bytes.length > 2 * computeMaxBytes(size);
     }
 
     private SortedEntries openEntries() {
@@ -132,8 +133,8 @@ final class PageSummary {
         return hasNames() ? name : computeFingerprint(name);
     }
 
-    private static int computeMaxBytes(int bodyBytes) {
-        return FIRST_ENTRY_BYTES + bodyBytes / PAGE_BYTES_PER_SUMMARY_BYTE;
+    private static int computeMaxBytes(PageSize size) {
+        return FIRST_ENTRY_BYTES + Math.max(size.bodyBytes() / PAGE_BYTES_PER_SUMMARY_BYTE, size.fieldCount() * MIN_BYTES_PER_FIELD);
     }
 
     private static byte[] encodeFields(byte form, List<Field> fields, Function<Field, Entry> entryFactory) {

@@ -59,7 +59,7 @@ class StoredValuesTest {
 
     /** Table F is one of format 1, whose values are stored as they are. */
     @ParameterizedTest
-    @ValueSource(chars = {'F', 'I'})
+    @ValueSource(chars = {'F', 'J'})
     void matchesModelWithManyChangesOfEachRow(char table) throws IOException {
         Random random = new Random(table);
         Map<String, String> model = new TreeMap<>();

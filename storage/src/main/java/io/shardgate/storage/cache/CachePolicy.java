@@ -13,6 +13,9 @@ public final class CachePolicy {
     /** The part of the ring that one lap frees. A smaller one makes each lap copy more, for each byte that it frees. */
     private static final double EVICTED_SHARE = 0.25;
 
+    /** Eviction starts a little above this part of the ring. */
+    private static final double FULL_SHARE = 0.875;
+
     /** A decoded page takes the memory of this many compressed ones, which divides its priority. */
     private static final double DECODED_SIZE_RATIO = 4;
 
@@ -112,6 +115,13 @@ public final class CachePolicy {
         if (slot != HashTagTable.NO_SLOT) {
             tags.markLoaded(slot, scope);
         }
+    }
+
+    /** Returns whether to cache a page that a write puts. Those of a bulk load would be the next rows to leave a full cache. */
+    public boolean shouldCacheWrittenPage(int replicaId, int tagPrefix) {
+        int slot = tags.findSlot(computeTagHash(replicaId, tagPrefix));
+        return ring.getUsedBytes() < FULL_SHARE * ring.getMaxUsedBytes()
+                || (slot != HashTagTable.NO_SLOT && tags.getUseCount(slot) >= MIN_PRELOAD_USE_COUNT);
     }
 
     /** Returns whether a hash tag's pages should enter the cache decoded. That holds for all while the active players fit. */

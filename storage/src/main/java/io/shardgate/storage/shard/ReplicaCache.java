@@ -200,6 +200,9 @@ final class ReplicaCache {
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
             cache.removeRecord(replicaId, key, next.keyHash);
+        } else if (key[0] == RowTables.PAGES
+                && !cache.getPolicy().shouldCacheWrittenPage(replicaId, RowTables.getTagPrefix(key))) {
+            cache.removeRecord(replicaId, key, next.keyHash);
         } else if (!RowTables.isRequestRecord(key) && key[0] != RowTables.DEADLINES && key[0] != RowTables.RECEIPTS) {
             cache.putRecord(replicaId, key, next.keyHash, Records.applyChange(null, false, change));
         }
