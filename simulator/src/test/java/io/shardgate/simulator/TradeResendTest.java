@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class TradeResendTest extends TradeFixture {
     @Test
     void retryOfACommittedTradeGetsItsReplyAlthoughAParticipantNowExceedsALimit() {
-        String trade = "TXN 2 INCR " + sellerKey + ":gold" + (" 4 REQUIRE " + buyerKey + " save EXISTS").repeat(130);
+        String trade = "TXN 2 INCR " + sellerKey + ":gold" + (" 5 REQUIRE " + buyerKey + " save NE none").repeat(130);
         runLine("HSET " + buyerKey + " save small");
         String reply = runLine("SESSION NEW REQID sale " + trade).getElement(1).toString();
         runLine("HSET " + buyerKey + " save " + "x".repeat(512 << 10));
