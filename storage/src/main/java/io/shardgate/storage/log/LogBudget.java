@@ -42,9 +42,9 @@ public record LogBudget(StorageSettings settings, VolumeSpace space, long logByt
         return space.freeBytes() < space.getMinFreeBytes();
     }
 
-    /** Returns whether a log that must not be discarded has to stop growing. */
-    public boolean isExhausted() {
-        return space.freeBytes() < Math.min(space.getMinFreeBytes() / 2, logBytes);
+    /** Returns whether a log that must not be discarded has to stop growing. {@code unmeasuredBytes} were appended after {@code space}. */
+    public boolean isExhausted(long unmeasuredBytes) {
+        return space.freeBytes() - unmeasuredBytes < Math.min(space.getMinFreeBytes() / 2, logBytes);
     }
 
     private long getRetainedBytes() {

@@ -155,6 +155,11 @@ public final class SpaceGuard {
         canAppendWrites &= appendBudgetBytes >= 0;
     }
 
+    /** Returns what was appended to the log since the adopted measurement. */
+    public long getUnmeasuredBytes() {
+        return appendedBytes;
+    }
+
     /**
      * Adopts the disk's last measurement, less the {@code unappliedBytes} that the stores have yet to get. Each limit is higher for
      * leaving a level than for entering it.

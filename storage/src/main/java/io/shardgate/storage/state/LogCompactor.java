@@ -192,7 +192,7 @@ public final class LogCompactor {
     private void updateLogFull() {
         boolean wasLogFull = isLogFull;
         LogBudget budget = log.getBudget();
-        isLogFull = budget.isExhausted() && state.hasDamagedShard();
+        isLogFull = budget.isExhausted(context.space().getUnmeasuredBytes()) && state.hasDamagedShard();
         if (isLogFull != wasLogFull) {
             LOGGER.warn(
                     "{} acknowledging entries: logBytes={} freeBytes={} damagedShardCount={}",
