@@ -1,6 +1,5 @@
 package io.shardgate.commands;
 
-import java.util.function.Consumer;
 import io.shardgate.commands.execution.CommandExecution;
 import io.shardgate.commands.idempotency.RequestAdmission;
 import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
@@ -37,6 +36,7 @@ import io.shardgate.protocol.command.TransactionReplies;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 

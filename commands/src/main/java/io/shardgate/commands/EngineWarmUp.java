@@ -1,9 +1,9 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.idempotency.TimeBounds;
-import io.shardgate.core.codec.FormatLevels;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;

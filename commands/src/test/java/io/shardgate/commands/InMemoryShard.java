@@ -1,29 +1,29 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.keyspace.DirectoryAudit;
-import java.util.HashSet;
-import java.util.Set;
-import io.shardgate.core.row.RowTables;
-import io.shardgate.core.row.RowReader;
-import io.shardgate.commands.idempotency.TimeBounds;
-import io.shardgate.core.codec.FormatLevels;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.commands.idempotency.RequestKeys;
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.DirectoryAudit;
 import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -122,7 +122,8 @@ final class InMemoryShard implements RecordReader, RowReader {
     WriteResult runWrite(byte[] requestId, byte[][] arguments) {
         WriteRequest request = new WriteRequest(requestId, arguments);
         request.setFormatLevel(formatLevel);
-        WriteResult result = retryCancelled(() -> engine.executeWrite(this, request, TimeBounds.createExact(timeMillis)));
+        WriteResult result =
+                retryCancelled(() -> engine.executeWrite(this, request, TimeBounds.createExact(timeMillis)));
         applyEntry(result.changes());
         return result;
     }
@@ -217,7 +218,8 @@ final class InMemoryShard implements RecordReader, RowReader {
         changes.stream()
                 .filter(change -> change.key()[0] == RowTables.PAGES && change.kind() != RowChange.Kind.DISCARD_RANGE)
                 .filter(change -> !isDiscarded(change.key()))
-                .forEach(change -> assertThat(DirectoryAudit.findDifference(this, change.key())).isEmpty());
+                .forEach(change -> assertThat(DirectoryAudit.findDifference(this, change.key()))
+                        .isEmpty());
     }
 
     private <T> T retryCancelled(Supplier<T> execution) {
@@ -244,6 +246,7 @@ final class InMemoryShard implements RecordReader, RowReader {
 
     private boolean isDiscarded(byte[] key) {
         return discardedRanges.stream()
-                .anyMatch(range -> Arrays.compareUnsigned(key, range.key()) >= 0 && Arrays.compareUnsigned(key, range.value()) < 0);
+                .anyMatch(range -> Arrays.compareUnsigned(key, range.key()) >= 0
+                        && Arrays.compareUnsigned(key, range.value()) < 0);
     }
 }

@@ -189,7 +189,8 @@ class PageDirectoryTest {
         if (choice < 12) {
             StringBuilder step = new StringBuilder(choice < 7 ? "HSET bag" : "HDEL bag");
             random.ints(1 + random.nextInt(nameCount), 0, nameCount)
-                    .forEach(index -> step.append(" " + names.apply(index) + (choice < 7 ? " " + createValue(random) : "")));
+                    .forEach(index ->
+                            step.append(" " + names.apply(index) + (choice < 7 ? " " + createValue(random) : "")));
             return step.toString();
         }
         return switch (choice % 11) {

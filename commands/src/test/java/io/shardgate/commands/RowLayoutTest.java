@@ -1,14 +1,11 @@
 package io.shardgate.commands;
 
-import io.shardgate.core.codec.FormatLevels;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.Parameter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
@@ -24,6 +21,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the lookups and logged bytes that the row layout exists for. */
 @ParameterizedClass

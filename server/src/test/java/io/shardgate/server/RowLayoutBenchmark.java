@@ -121,7 +121,10 @@ final class RowLayoutBenchmark implements RecordReader {
         try (FileDeleter deleter = new FileDeleter(directory.resolve("trash"));
                 StoreCatalog catalog = new StoreCatalog(settings, deleter)) {
             RowLayoutBenchmark benchmark = new RowLayoutBenchmark(
-                    catalog, Shape.valueOf(arguments[1]), Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+                    catalog,
+                    Shape.valueOf(arguments[1]),
+                    Integer.parseInt(arguments[2]),
+                    Integer.parseInt(arguments[3]));
             benchmark.loadPlayers();
             for (String phase : Arrays.asList(arguments).subList(5, arguments.length)) {
                 String[] parts = phase.split(":", -1);
@@ -355,7 +358,8 @@ final class RowLayoutBenchmark implements RecordReader {
     private String createJson(int byteCount) {
         StringBuilder json = new StringBuilder();
         while (json.length() < byteCount - 75) {
-            json.append("{\"uid\":\"" + Integer.toHexString(random.nextInt()) + "\",\"type\":\"" + WORDS[random.nextInt(8)]
+            json.append("{\"uid\":\"" + Integer.toHexString(random.nextInt()) + "\",\"type\":\""
+                    + WORDS[random.nextInt(8)]
                     + "_sword\",\"level\":" + random.nextInt(64) + ",\"wear\":" + random.nextInt(1024) + ",\"gems\":["
                     + random.nextInt(64) + "," + random.nextInt(64) + "],\"stats\":{\"attack\":" + random.nextInt(512)
                     + ",\"defense\":" + random.nextInt(256) + "},\"rarity\":\"rare\",\"acquired\":"

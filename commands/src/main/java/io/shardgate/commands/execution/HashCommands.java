@@ -27,8 +27,7 @@ final class HashCommands {
                 putFields(hash, arguments);
                 reply.writeOk();
             }
-            case HSETNX ->
-                reply.writeFlag(!hash.hasField(arguments[2]) && hash.putField(arguments[2], arguments[3]));
+            case HSETNX -> reply.writeFlag(!hash.hasField(arguments[2]) && hash.putField(arguments[2], arguments[3]));
             case HINCRBY ->
                 reply.writeInteger(incrementField(hash, arguments[2], Arguments.parseInteger(arguments[3])));
             case HDEL -> reply.writeInteger(removeFields(hash, arguments));
@@ -77,7 +76,9 @@ final class HashCommands {
             case MISSING -> !hash.hasField(arguments[2]);
             case EQ -> Arrays.equals(hash.getField(arguments[2]), arguments[4]);
             case NE -> !Arrays.equals(hash.getField(arguments[2]), arguments[4]);
-            default -> operator.compareIntegers(Counters.parseField(hash.getField(arguments[2])), Arguments.parseInteger(arguments[4]));
+            default ->
+                operator.compareIntegers(
+                        Counters.parseField(hash.getField(arguments[2])), Arguments.parseInteger(arguments[4]));
         };
     }
 

@@ -23,8 +23,9 @@ public final class DirectoryAudit {
         directoryPrefix[0] = RowTables.DIRECTORIES;
         long node = RowNumbers.readNumber(key);
         byte[] directoryRow = rows.getRow(RowTables.extendKey(directoryPrefix, PageDirectory.getRowIndex(node)));
-        Field summary =
-                directoryRow == null ? null : FieldRecord.foldRow(directoryRow).findField(PageDirectory.createName(node));
+        Field summary = directoryRow == null
+                ? null
+                : FieldRecord.foldRow(directoryRow).findField(PageDirectory.createName(node));
         byte[] pageRow = rows.getRow(pageKey);
         if (summary == null
                 || (pageRow != null && describesPage(new PageSummary(summary.value()), FieldRecord.foldRow(pageRow)))) {

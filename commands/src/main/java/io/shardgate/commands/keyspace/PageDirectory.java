@@ -95,7 +95,8 @@ final class PageDirectory {
         boolean hasSavedRow = false;
         while (!changedSummaries.isEmpty()) {
             long rowIndex = getRowIndex(changedSummaries.firstKey());
-            SortedMap<Long, @Nullable PageSummary> summaries = changedSummaries.headMap((rowIndex + 1) << ROW_NODE_BITS);
+            SortedMap<Long, @Nullable PageSummary> summaries =
+                    changedSummaries.headMap((rowIndex + 1) << ROW_NODE_BITS);
             hasSavedRow |= saveRow(rowIndex, summaries);
             summaries.clear();
         }

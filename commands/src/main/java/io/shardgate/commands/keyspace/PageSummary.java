@@ -134,7 +134,8 @@ final class PageSummary {
     }
 
     private static int computeMaxBytes(PageSize size) {
-        return FIRST_ENTRY_BYTES + Math.max(size.bodyBytes() / PAGE_BYTES_PER_SUMMARY_BYTE, size.fieldCount() * MIN_BYTES_PER_FIELD);
+        return FIRST_ENTRY_BYTES
+                + Math.max(size.bodyBytes() / PAGE_BYTES_PER_SUMMARY_BYTE, size.fieldCount() * MIN_BYTES_PER_FIELD);
     }
 
     private static byte[] encodeFields(byte form, List<Field> fields, Function<Field, Entry> entryFactory) {

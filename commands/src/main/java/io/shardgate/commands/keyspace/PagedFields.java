@@ -134,7 +134,8 @@ final class PagedFields {
         ByteBuffer payload = ByteBuffer.allocate(3 * RowNumbers.MAX_BYTES + 1 + splitBits.length);
         RowNumbers.writeNumber(payload, fieldCount);
         requireNonNull(objectId).writeId(payload);
-        payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0) | (hasDirectory ? DIRECTORY_FLAG : 0))).put(splitBits);
+        payload.put((byte) ((hasLongValues ? LONG_VALUES_FLAG : 0) | (hasDirectory ? DIRECTORY_FLAG : 0)))
+                .put(splitBits);
         byte[] header =
                 keyspace.encodeHeader(entry, Encoding.PAGED_HASH, hasFormerRows, RowNumbers.copyWrittenBytes(payload));
         List<Field> changes = listedReferences == null ? List.of() : listedReferences.listChanges();

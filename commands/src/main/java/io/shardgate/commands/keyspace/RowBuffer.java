@@ -46,7 +46,8 @@ public final class RowBuffer implements RecordReader {
             this.change = change;
             this.previous = previous;
             this.isSuperseding = isSuperseding;
-            rowBytes = chargedBytes + (isSuperseding || previous == null ? getRowOverheadBytes(change) : previous.rowBytes);
+            rowBytes = chargedBytes
+                    + (isSuperseding || previous == null ? getRowOverheadBytes(change) : previous.rowBytes);
         }
 
         long computeAddedBytes() {

@@ -95,7 +95,8 @@ final class SortedEntries {
             while (index < keyBytes && index < key.length && bytes[base + index] == key[index]) {
                 index++;
             }
-            if (index == key.length || (index < keyBytes && Byte.compareUnsigned(bytes[base + index], key[index]) > 0)) {
+            if (index == key.length
+                    || (index < keyBytes && Byte.compareUnsigned(bytes[base + index], key[index]) > 0)) {
                 return index == keyBytes;
             }
             matchedBytes = index;

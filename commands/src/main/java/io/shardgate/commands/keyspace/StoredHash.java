@@ -70,7 +70,9 @@ public final class StoredHash {
 
     public boolean hasField(byte[] name) {
         budget.addExaminedRow(name.length);
-        return pagedFields != null ? pagedFields.hasField(name) : getHeadFields().findField(name, false) != null;
+        return pagedFields != null
+                ? pagedFields.hasField(name)
+                : getHeadFields().findField(name, false) != null;
     }
 
     /** Returns whether the field is new. */
@@ -214,7 +216,9 @@ public final class StoredHash {
 
     /** Such a write, as of a saved game, puts the row. A store that does not cache it would otherwise keep each version until a fold. */
     private static boolean isSingleValueReplaced(EditedFields fields, List<Field> changes) {
-        return fields.getFieldCount() == 1 && changes.size() == 1 && changes.getFirst().value().length >= MIN_PUT_VALUE_BYTES;
+        return fields.getFieldCount() == 1
+                && changes.size() == 1
+                && changes.getFirst().value().length >= MIN_PUT_VALUE_BYTES;
     }
 
     /** Unlike the split of a page, this cannot be left to a later write. */

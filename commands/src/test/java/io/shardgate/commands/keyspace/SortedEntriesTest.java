@@ -58,7 +58,8 @@ class SortedEntriesTest {
     }
 
     private static Entry createEntry(byte[] key, Random random) {
-        int descriptor = List.of(0, 1, SortedEntries.MAX_VALUE_BYTES, 40, 40, 200).get(random.nextInt(6));
+        int descriptor =
+                List.of(0, 1, SortedEntries.MAX_VALUE_BYTES, 40, 40, 200).get(random.nextInt(6));
         byte[] value = new byte[descriptor <= SortedEntries.MAX_VALUE_BYTES ? descriptor : 0];
         random.nextBytes(value);
         return new Entry(key, descriptor, value);

@@ -1,8 +1,8 @@
 package io.shardgate.core.row;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** An entry of {@link FieldRows}: the name as a RESP bulk string, and the value as one whose type byte is that of its kind. */

@@ -110,7 +110,9 @@ public record FieldRecord(ByteBuffer bytes) {
             Fragment fragment = Fragment.parseFragment(fragments, offset);
             boolean hasFirstFields = getFieldCount() == 0 && fragment.bodyEnd() > fragment.bodyStart();
             if (!hasFirstFields && getBodyEnd() > HEADER_OFFSET) {
-                bytes.putInt(DELTA_BYTES_OFFSET, bytes.getInt(DELTA_BYTES_OFFSET) + FRAGMENT_COST_BYTES + fragment.bodyEnd() - offset);
+                bytes.putInt(
+                        DELTA_BYTES_OFFSET,
+                        bytes.getInt(DELTA_BYTES_OFFSET) + FRAGMENT_COST_BYTES + fragment.bodyEnd() - offset);
             }
             int headerBytes = fragment.headerEnd() - fragment.headerStart();
             replaceBytes(HEADER_OFFSET, getBodyStart() - HEADER_OFFSET, fragments, fragment.headerStart(), headerBytes);

@@ -113,7 +113,10 @@ final class StoreCompactor {
     /** Frees the deleted fields of hashes, in key ranges whose rewrite fits the free space. Returns false if another call must follow. */
     boolean foldAndCompactRows() {
         calls.runBackgroundOperation(() -> {
-            boolean isComplete = compactFoldedRange() && foldTable(RowTables.PAGES) && foldTable(RowTables.HEADS) && foldTable(RowTables.DIRECTORIES);
+            boolean isComplete = compactFoldedRange()
+                    && foldTable(RowTables.PAGES)
+                    && foldTable(RowTables.HEADS)
+                    && foldTable(RowTables.DIRECTORIES);
             pendingGarbage = new Garbage(pendingGarbage.hasDeletedRows(), !isComplete);
         });
         return !pendingGarbage.hasDeletedFields();

@@ -1,6 +1,5 @@
 package io.shardgate.disk.store;
 
-import org.junit.jupiter.api.Test;
 import static io.shardgate.disk.DiskFixtures.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,18 +92,25 @@ class AppendedRowTest {
 
     @Test
     void pagesThatNoCacheHoldsKeepFewFragments() throws Exception {
-        List<byte[]> pageKeys =
-                IntStream.range(0, 100).mapToObj(index -> encodeText("@page" + index)).toList();
+        List<byte[]> pageKeys = IntStream.range(0, 100)
+                .mapToObj(index -> encodeText("@page" + index))
+                .toList();
         byte[] fragment = encodeFields(Field.createValue(encodeText("item"), new byte[200]));
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             ShardStore store = fixture.catalog().openStore(STORE_ID);
             for (int sequence = 1; sequence <= 300; sequence++) {
                 RowChange.Kind kind = sequence == 1 ? RowChange.Kind.PUT : RowChange.Kind.APPEND;
                 store.applyBatch(
-                        pageKeys.stream().map(key -> new RowChange(kind, key, fragment)).toList(), sequence);
+                        pageKeys.stream()
+                                .map(key -> new RowChange(kind, key, fragment))
+                                .toList(),
+                        sequence);
             }
 
-            assertThat(pageKeys.stream().mapToInt(key -> DiskFixtures.readRow(store, key).length).average().orElseThrow())
+            assertThat(pageKeys.stream()
+                            .mapToInt(key -> DiskFixtures.readRow(store, key).length)
+                            .average()
+                            .orElseThrow())
                     .isLessThan(6_000);
         }
     }

@@ -1,13 +1,13 @@
 package io.shardgate.simulator.disk;
 
-import io.shardgate.commands.keyspace.DirectoryAudit;
-import io.shardgate.core.row.RowTables;
-import io.shardgate.core.row.RowKey;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.commands.keyspace.DirectoryAudit;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.ValueFormatter;

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.disk;
 
-import io.shardgate.core.row.RowTables;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointFailedException;
@@ -9,6 +8,7 @@ import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.SeededRandom;

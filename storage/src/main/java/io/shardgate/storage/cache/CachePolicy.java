@@ -106,7 +106,8 @@ public final class CachePolicy {
         return slot != HashTagTable.NO_SLOT
                 && !tags.isLoaded(slot, scope)
                 && tags.getUseCount(slot) >= MIN_PRELOAD_USE_COUNT
-                && getTagPriority(slot) * (scope == PreloadScope.HEADS ? HEAD_PRIORITY_FACTOR : 1) >= (1 + PRELOAD_REFAULT_PENALTY * refaultShares[scope.ordinal()]) * getThreshold();
+                && getTagPriority(slot) * (scope == PreloadScope.HEADS ? HEAD_PRIORITY_FACTOR : 1)
+                        >= (1 + PRELOAD_REFAULT_PENALTY * refaultShares[scope.ordinal()]) * getThreshold();
     }
 
     /** Makes {@link #shouldPreload} false until one of the hash tag's records of {@code scope} is evicted. */
@@ -165,7 +166,8 @@ public final class CachePolicy {
     }
 
     private boolean shouldDecode(double priority) {
-        return refaultShares[PreloadScope.PAGES.ordinal()] < MAX_FITTING_REFAULT_SHARE || priority >= MIN_DECODING_PRIORITY_RATIO * getThreshold();
+        return refaultShares[PreloadScope.PAGES.ordinal()] < MAX_FITTING_REFAULT_SHARE
+                || priority >= MIN_DECODING_PRIORITY_RATIO * getThreshold();
     }
 
     /** A row ranks by its own hits or by its share of its hash tag's uses, so an active player keeps the pages it has yet to use. */

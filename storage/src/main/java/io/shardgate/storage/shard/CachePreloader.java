@@ -1,11 +1,11 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.storage.cache.PreloadScope;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.cache.CachePolicy;
+import io.shardgate.storage.cache.PreloadScope;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,7 +70,9 @@ final class CachePreloader {
             if (!isWholeShard && laterTables.size() == 1) {
                 remainingRangeBytes = Math.min(remainingRangeBytes, directoryBytes);
             }
-            return Optional.ofNullable(laterTables.poll()).filter(_ -> remainingRangeBytes > 0).map(RowTables::createStartKey);
+            return Optional.ofNullable(laterTables.poll())
+                    .filter(_ -> remainingRangeBytes > 0)
+                    .map(RowTables::createStartKey);
         }
 
         boolean isLong() {
