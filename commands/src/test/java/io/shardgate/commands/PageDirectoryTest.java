@@ -217,7 +217,7 @@ class PageDirectoryTest {
     }
 
     private static Map<String, String> readFields(InMemoryShard source) {
-        String[] tokens = source.runLine("HGETALL bag").split(" ");
+        String[] tokens = source.runLine("HGETALL bag").split(" ", -1);
         Map<String, String> fields = new HashMap<>();
         for (int index = 1; index < tokens.length; index += 4) {
             assertThat(fields.put(tokens[index + 1], tokens[index + 3])).isNull();
