@@ -28,6 +28,7 @@ class SimulationTest {
             "restore.clusterCreated",
             "restore.archiveRestored",
             "balancer.started",
+            "store.directoryChange",
             "shardgate_pipelined_batches_total",
             "shardgate_late_acks_total",
             "admin.UpgradeCluster.Done");
