@@ -22,11 +22,15 @@ class SimulationTest {
             "admin.SplitShard.Done",
             "client.expiry.FRESH_READ.absent",
             "client.erasure",
+            "shardgate_filter_scanned_keys_total",
             "backup.point.CONSISTENT",
             "recovery.lostWrite",
             "restore.clusterCreated",
             "restore.archiveRestored",
             "balancer.started",
+            "store.directoryChange",
+            "shardgate_pipelined_batches_total",
+            "shardgate_late_acks_total",
             "admin.UpgradeCluster.Done");
 
     /** The rarest of these occurs in about 1% of the seeds, so the first ones can miss it. */
@@ -52,6 +56,8 @@ class SimulationTest {
             "archive.unmountedCall",
             "feed.comparedTag",
             "feed.resumption",
+            "feed.checkedPosition",
+            "message.MarkRequest",
             "feed.gap",
             "feed.loss",
             "playerRestore.success",
