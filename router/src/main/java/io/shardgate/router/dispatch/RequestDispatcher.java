@@ -69,6 +69,7 @@ public final class RequestDispatcher {
     final GroupProber prober;
     final DuplicateCalls duplicateCalls;
     final ShardOutages outages;
+    final OverloadQueue overloadQueue;
     private final RequestMonitor monitor;
     private final RequestRecorder recorder;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();
@@ -99,6 +100,10 @@ public final class RequestDispatcher {
         samples = new UndeliveredSamples(environment.getRandom());
         duplicateCalls = new DuplicateCalls(environment.getMetrics());
         outages = new ShardOutages(environment, settings, routes, this, reachability);
+        overloadQueue = new OverloadQueue(
+                environment,
+                this::addOrRefuseRequest,
+                (request, nowNanos) -> deliverResult(request, RequestErrors.GROUP_OVERLOADED, nowNanos));
         monitor = new RequestMonitor(environment, routes, this);
         recorder = new RequestRecorder(environment, routes, diagnostics);
     }
@@ -131,13 +136,20 @@ public final class RequestDispatcher {
         RoutedRequest request = new RoutedRequest(shardRequest, requestId, replySizes, nowNanos, callback);
         if (!duplicateCalls.tryJoinOriginal(request)) {
             startRequest(request, nowNanos);
+        } else if (isWrite) {
+            overloadQueue.recordResend(request, nowNanos);
         }
     }
 
     private void startRequest(RoutedRequest request, long nowNanos) {
-        if (exceedsQueueDelay(request, nowNanos)) {
-            deliverResult(request, RequestErrors.GROUP_OVERLOADED, nowNanos);
-        } else if (!tryAddRequest(request, nowNanos)) {
+        Group group = request.isSmallCall() ? routes.findGroup(routes.getShard(request.shardId).groupId) : null;
+        if (group == null || overloadQueue.admitCall(request, group, requests.isSparseFlow(request.flowId), nowNanos)) {
+            addOrRefuseRequest(request, nowNanos);
+        }
+    }
+
+    private void addOrRefuseRequest(RoutedRequest request, long nowNanos) {
+        if (!tryAddRequest(request, nowNanos)) {
             if (request.isOrdered) {
                 awaitAdmission(request);
             } else {
@@ -145,13 +157,6 @@ public final class RequestDispatcher {
             }
         }
         monitor.scheduleTimeoutCheck();
-    }
-
-    private boolean exceedsQueueDelay(RoutedRequest request, long nowNanos) {
-        Group group = request.hasShortTimeout() ? routes.findGroup(routes.getShard(request.shardId).groupId) : null;
-        return group != null
-                && group.getDelayLimit(request.isWrite, requests.isSparseFlow(request.flowId))
-                        .isExceeded(request.computeAllowedDelayNanos(nowNanos), nowNanos);
     }
 
     boolean hasRequests() {
@@ -247,11 +252,8 @@ public final class RequestDispatcher {
             }
             group.requestCount++;
             group.readCount += isWrite ? 0 : 1;
-            if (request.hasShortTimeout()) {
-                request.delayLimit = group.getDelayLimit(isWrite, request.isInSparseFlow);
-                request.delayLimit.addPendingCount(1);
-            }
         }
+        request.countInDelayLimit(1);
         if (request.expectedReplyBytes >= AdmissionLimits.BULK_BYTES) {
             deferredRequests.bulkReads.addRead(request, nowNanos);
         } else {
@@ -551,9 +553,8 @@ public final class RequestDispatcher {
             request.admittingGroup.requestCount--;
             request.admittingGroup.readCount -= request.isWrite ? 0 : 1;
         }
-        if (request.delayLimit != null) {
-            request.delayLimit.addPendingCount(-1);
-        }
+        request.countInDelayLimit(-1);
+        overloadQueue.scheduleRelease();
     }
 
     private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {

@@ -16,7 +16,7 @@ public final class RequestTable {
     /** A request ID that matches no request. */
     public static final long NO_CALL_ID = 0;
 
-    private static final int FLOW_BUCKET_BITS = 10;
+    static final int FLOW_BUCKET_BITS = 10;
     private static final int SPARSE_FLOW_DIVISOR = 16;
 
     private final int[] requestCountsByFlowBucket = new int[1 << FLOW_BUCKET_BITS];
@@ -40,7 +40,7 @@ public final class RequestTable {
         return requestCountsByFlowBucket[computeFlowBucket(flowId)] < getSize() / SPARSE_FLOW_DIVISOR;
     }
 
-    private static int computeFlowBucket(int flowId) {
+    static int computeFlowBucket(int flowId) {
         return (flowId * 0x9E3779B9) >>> (Integer.SIZE - FLOW_BUCKET_BITS);
     }
 

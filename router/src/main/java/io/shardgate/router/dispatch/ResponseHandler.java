@@ -67,7 +67,10 @@ public final class ResponseHandler {
         node.recordLatency(request.isWrite, nowNanos - sendNanos, true, nowNanos);
         if (request.delayLimit != null) {
             request.delayLimit.recordAnswer(
-                    nowNanos - request.startNanos, node.group.computeMaxUtilizationPercent(), nowNanos);
+                    nowNanos - request.firstSendNanos, node.group.computeMaxUtilizationPercent(), nowNanos);
+        }
+        if (reply.isDuplicate() && !request.hasOwnRequestId && request.sendCount == 1) {
+            dispatcher.overloadQueue.recordResend(request, nowNanos);
         }
         if (!request.isWrite) {
             boolean isAbandonedSend = !node.equals(request.findNode());

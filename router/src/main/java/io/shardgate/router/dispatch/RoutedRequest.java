@@ -43,10 +43,6 @@ final class RoutedRequest {
     /** A read with this many bytes of arguments and expected reply can outlast the first resend timeout on a healthy member. */
     private static final int MIN_LONG_READ_BYTES = 4 << 20;
 
-    // A write passes the queues of two members, and its group needs large batches for its full rate.
-    private static final int WRITE_DELAY_DIVISOR = 4;
-    private static final int READ_DELAY_DIVISOR = 16;
-
     /** Later sends may wait on the primary as long as a first one. A burst of large writes would otherwise be transferred without end. */
     private static final int MAX_STALLED_SEND_COUNT = 3;
 
@@ -103,9 +99,12 @@ final class RoutedRequest {
     @Nullable
     Group admittingGroup;
 
-    /** The limit of {@link #admittingGroup} that counts this request, if it {@link #hasShortTimeout}. */
+    /** The limit that measures this request's latency, if it {@link #isSmallCall}. */
     @Nullable
     QueueDelayLimit delayLimit;
+
+    /** For how long the request may wait in the queues of a saturated group, or 0 if {@link #delayLimit} does not count it. */
+    long allowedDelayNanos;
 
     /** Orders the writes of a flow. It is the arrival of the request, or of the one that it has waited for. */
     long priorityNanos;
@@ -367,17 +366,23 @@ final class RoutedRequest {
         return nowNanos - startNanos > shardRequest.clientDeadlineNanos() - nowNanos;
     }
 
-    /** Returns whether this is a small {@code CALL} whose client stops waiting before the router would. */
-    boolean hasShortTimeout() {
-        return shardRequest.clientDeadlineNanos() != deadlineNanos
+    boolean isSmallCall() {
+        return shardRequest.origin() != null
                 && !isOrdered
                 && !isReserved
                 && TrafficClass.INTERACTIVE.includesFlow(flowId);
     }
 
-    /** Returns the part of the client's remaining timeout that the request may spend in the queues of a saturated group. */
-    long computeAllowedDelayNanos(long nowNanos) {
-        return (shardRequest.clientDeadlineNanos() - nowNanos) / (isWrite ? WRITE_DELAY_DIVISOR : READ_DELAY_DIVISOR);
+    /** Returns whether the client stops waiting before the router would. */
+    boolean hasShortTimeout() {
+        return shardRequest.clientDeadlineNanos() != deadlineNanos;
+    }
+
+    /** Adds the request to the pending calls of its {@link #delayLimit}, or with {@code sign} -1 removes it. */
+    void countInDelayLimit(int sign) {
+        if (delayLimit != null && allowedDelayNanos > 0) {
+            delayLimit.addPendingCount(shardRequest.shardId(), sign);
+        }
     }
 
     /** Returns whether this write must wait until {@code primary} has answered others. */

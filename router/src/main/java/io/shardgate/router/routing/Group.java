@@ -38,7 +38,7 @@ public final class Group {
 
     public final SilenceTimeout silenceTimeout;
 
-    private final QueueDelayLimit[] delayLimits = new QueueDelayLimit[4];
+    private final QueueDelayLimit[] delayLimits = new QueueDelayLimit[8];
     private final ProbeLimit routeProbeLimit;
     private final ProbeLimit ownerProbeLimit;
 
@@ -68,9 +68,12 @@ public final class Group {
         return nodesByRole[role.ordinal()];
     }
 
-    /** Sparse flows have their own limits, because a node serves them ahead of the backlog of other flows. */
-    public QueueDelayLimit getDelayLimit(boolean isWrite, boolean isSparseFlow) {
-        return delayLimits[(isWrite ? 2 : 0) + (isSparseFlow ? 1 : 0)];
+    /**
+     * Sparse flows have their own limits, because a node serves them ahead of the backlog of other flows. So do calls with a
+     * long timeout, whose latency says nothing about that of the others.
+     */
+    public QueueDelayLimit getDelayLimit(boolean isWrite, boolean isSparseFlow, boolean hasShortTimeout) {
+        return delayLimits[(hasShortTimeout ? 4 : 0) + (isWrite ? 2 : 0) + (isSparseFlow ? 1 : 0)];
     }
 
     public int computeMaxUtilizationPercent() {

@@ -2,9 +2,12 @@ package io.shardgate.router.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Invariant: while a group is saturated, it has no more calls of one class pending than it answers within their allowed delay
- * (Little's law). The excess is refused before a node has spent anything on it, and the admitted calls end before their resend.
+ * (Little's law). The excess stays in the router, so no node spends anything on it, and the admitted calls end before their resend.
  *
  * <p>Many pending calls alone do not show a saturation: a failover, a stalled shard, a slow disk or a distant region has them too.
  * The limit therefore applies only while the answers are slow on average and an event loop is busy. See journal/queue-delay.md.
@@ -35,6 +38,7 @@ public final class QueueDelayLimit {
     private long meanLatencyNanos;
     private long lastAnswerNanos;
     private int pendingCount;
+    private final Map<Integer, Integer> pendingCountsByShardId = new HashMap<>();
 
     QueueDelayLimit(long nowNanos) {
         windowStartNanos = nowNanos;
@@ -43,15 +47,26 @@ public final class QueueDelayLimit {
 
     /** Returns whether a new call would wait in queues for longer than {@code allowedDelayNanos}. */
     public boolean isExceeded(long allowedDelayNanos, long nowNanos) {
-        return pendingCount >= MIN_PENDING_COUNT
+        return isFull(allowedDelayNanos)
                 && (wasBusyInWindow || wasBusyInLastWindow)
                 && nowNanos - lastAnswerNanos < WINDOW_COUNT * WINDOW_NANOS
-                && meanLatencyNanos - baseLatencyNanos > allowedDelayNanos / 4
-                && pendingCount > maxAnswersPerNano * (baseLatencyNanos + allowedDelayNanos);
+                && meanLatencyNanos - baseLatencyNanos > allowedDelayNanos / 4;
     }
 
-    public void addPendingCount(int delta) {
+    /** Returns whether more calls are pending than the group answers within {@code allowedDelayNanos}, for any reason. */
+    public boolean isFull(long allowedDelayNanos) {
+        return pendingCount >= MIN_PENDING_COUNT
+                && pendingCount > maxAnswersPerNano * ((double) baseLatencyNanos + allowedDelayNanos);
+    }
+
+    /** Returns whether the shard has less than half of an equal share of the pending calls, so others cause the queue. */
+    public boolean isSparseShard(int shardId) {
+        return 2L * pendingCountsByShardId.getOrDefault(shardId, 0) * pendingCountsByShardId.size() < pendingCount;
+    }
+
+    public void addPendingCount(int shardId, int delta) {
         pendingCount += delta;
+        pendingCountsByShardId.merge(shardId, delta, (count, change) -> count + change == 0 ? null : count + change);
     }
 
     /** {@code utilizationPercent} is that of the group's busiest event loop. */
