@@ -16,6 +16,7 @@ import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.router.memory.RetainedReplies;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,8 @@ final class Attempts {
     private static final int PRIORITY_RANDOM_BITS = 12;
     private static final int MAX_BACKOFF_SHIFT = 5;
     private static final long SHARE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final CallResult KEY_CONTENDED = CallResult.createError(
+ CallResult.Status.TRYAGAIN, "too many transactions wait for one of its keys");
 
     /**
      * The outcome of the first phase.
@@ -83,14 +86,21 @@ final class Attempts {
         return retryCount;
     }
 
-    /** Starts an attempt, and prepares the parts from {@code firstPartIndex} on in parallel. */
+    /** Starts an attempt in its turn, and prepares the parts from {@code firstPartIndex} on in parallel. */
     void prepareParts(int firstPartIndex, Consumer<Votes> callback) {
+        List<List<ByteBuffer>> keysByPart = plan.parts().stream()
+                .skip(firstPartIndex)
+                .map(PrepareQueues::listCountedKeys)
+                .toList();
+        context.prepareQueues().awaitTurn(keysByPart, new PendingAttempt(keysByPart, callback));
+    }
+
+    private Attempt createAttempt() {
         Environment environment = context.environment();
         byte[] attemptId = RequestIds.generateUuidV7(
                 Math.max(environment.getWallClockMillis(), minTimeMillis), environment.getRandom());
         timeoutMillis = Math.clamp(2 * estimateDurationMillis(), timeoutMillis, MAX_TIMEOUT_MILLIS);
-        new VoteCollector(new Attempt(attemptId, plan.getKey(0), priority, timeoutMillis), firstPartIndex, callback)
-                .sendPrepares();
+        return new Attempt(attemptId, plan.getKey(0), priority, timeoutMillis);
     }
 
     /** Returns the round trips of both phases. A {@code CALL} may end before the doubling of its timeout has reached that. */
@@ -170,20 +180,64 @@ final class Attempts {
         return context.routes().getShard(context.computeShardId(plan.getKey(partIndex))).groupId;
     }
 
+    private final class PendingAttempt implements PrepareQueues.Waiter {
+        private final List<List<ByteBuffer>> keysByPart;
+        private final Consumer<Votes> callback;
+
+        PendingAttempt(List<List<ByteBuffer>> keysByPart, Consumer<Votes> callback) {
+            this.keysByPart = keysByPart;
+            this.callback = callback;
+        }
+
+        @Override
+        public @Nullable ByteBuffer findRequestId() {
+            byte[] requestId = request.requestId();
+            return requestId == null ? null : ByteBuffer.wrap(requestId);
+        }
+
+        @Override
+        public boolean isRetry() {
+            return retryCount > 0;
+        }
+
+        @Override
+        public boolean isOrdered() {
+            return request.isOrdered();
+        }
+
+        /** A {@code CALL} needs the second half of its timeout for its two phases. */
+        @Override
+        public boolean isLate(long nowNanos) {
+            return isOverdue() || (!isOrdered() && nowNanos - startNanos > request.clientDeadlineNanos() - nowNanos);
+        }
+
+        @Override
+        public void endWait(boolean isRefused) {
+            if (isRefused) {
+                callback.accept(new Votes(createAttempt(), List.of(), KEY_CONTENDED));
+            } else {
+                recordWait();
+                new VoteCollector(createAttempt(), keysByPart, callback).sendPrepares();
+            }
+        }
+    }
+
     private final class VoteCollector {
         private final Attempt attempt;
         private final int firstPartIndex;
+        private final List<List<ByteBuffer>> keysByPart;
         private final Consumer<Votes> callback;
         private final CallResult[] votes;
         private final List<byte[]> lockedKeys = new ArrayList<>();
         private int resultCount;
         private @Nullable CallResult failure;
 
-        VoteCollector(Attempt attempt, int firstPartIndex, Consumer<Votes> callback) {
+        VoteCollector(Attempt attempt, List<List<ByteBuffer>> keysByPart, Consumer<Votes> callback) {
             this.attempt = attempt;
-            this.firstPartIndex = firstPartIndex;
+            this.keysByPart = keysByPart;
+            firstPartIndex = plan.parts().size() - keysByPart.size();
             this.callback = callback;
-            votes = new CallResult[plan.parts().size() - firstPartIndex];
+            votes = new CallResult[keysByPart.size()];
             retained.setDropListener(() -> Arrays.fill(votes, null));
         }
 
@@ -192,13 +246,14 @@ final class Attempts {
                 int voteIndex = index;
                 DataCommand prepare = CommitCommands.createPrepare(
                         attempt, plan.parts().get(firstPartIndex + index), votes.length > 1);
+                context.prepareQueues().recordPrepare(keysByPart.get(index));
                 context.submitPart(request, prepare, result -> addResult(voteIndex, result));
             }
         }
 
         private void addResult(int voteIndex, CallResult result) {
+            context.prepareQueues().recordResult(keysByPart.get(voteIndex));
             // The resend of a prepare command gets a retry error if an earlier send has stored the intent.
-
             if (!result.isError() || CommitCommands.isRetryError(result.reply())) {
                 lockedKeys.add(plan.getKey(firstPartIndex + voteIndex));
             }

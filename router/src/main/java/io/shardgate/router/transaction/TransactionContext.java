@@ -31,6 +31,7 @@ record TransactionContext(
         RoutingTable routes,
         BiConsumer<ShardRequest, Consumer<CallResult>> submitter,
         ObjIntConsumer<CallResult> resultListener,
+        PrepareQueues prepareQueues,
         TransactionMetrics metrics) {
     private static final long INTERNAL_TIMEOUT_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS;
 

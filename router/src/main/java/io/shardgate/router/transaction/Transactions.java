@@ -28,6 +28,7 @@ public final class Transactions {
                 routes,
                 submitter,
                 resultListener,
+                new PrepareQueues(environment),
                 TransactionMetrics.createMetrics(environment.getMetrics()));
         resolver = new TransactionResolver(context);
         storedReplies = new StoredReplies(context, poolRefresher);
