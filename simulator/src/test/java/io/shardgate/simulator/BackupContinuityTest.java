@@ -13,7 +13,6 @@ import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.BackupMessage.BackupReport;
 import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.LogContent;
-import io.shardgate.core.message.BackupMessage.MemberDirectory;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.BackupMessage.UploadState;
@@ -283,7 +282,7 @@ class BackupContinuityTest {
     }
 
     @Test
-    void backupContinuesAfterTheReplacementOfTheOnlyMemberThatAPointLists() throws IOException {
+    void backupContinuesAfterTheReplacementOfTheOnlyMemberThatHasAnswered() throws IOException {
         cluster.runCommand(new AdminCommand.StopBackup(), AdminResult.Done.class);
         scenario.runForMillis(1_000);
         objects.clear();
@@ -291,12 +290,7 @@ class BackupContinuityTest {
         Fault loss = scenario.network.dropMessages(
                 Scenario.hasType(CutReply.class).and(Scenario.hasSender(primary).negate()));
         startBackup(3_600_000);
-        scenario.runUntil(() -> objects.keySet().stream().anyMatch(name -> name.contains("/points/")));
-        assertThat(backup.archive
-                        .readPoint(backup.archive.listPoints().getLast())
-                        .directories())
-                .extracting(MemberDirectory::nodeId)
-                .containsExactly(primary.getNodeId());
+        scenario.runForMillis(5_000);
         cluster.getArchive().setFailureProbability(1);
         StorageHost spare = cluster.addStorageHost(0);
         spare.startProcess();

@@ -44,6 +44,7 @@ import io.shardgate.core.runtime.CoordinatorRoute;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
@@ -76,6 +77,9 @@ import org.slf4j.LoggerFactory;
 /** Connects the parts of a storage node that has recovered from its disk, and dispatches its events. */
 final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningNode.class);
+
+    /** Also covers the first writes after a move's switch, for which the followers run cold code. */
+    private static final long THIRD_COPY_EXPEDITION_NANOS = 2 * NodeContext.SECOND;
 
     private record PendingSwitchover(Peer coordinator, String nodeId) {}
 
@@ -287,6 +291,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case PrepareSwitchover prepare
             when moves != null && prepare.term() == data.member().getTerm() -> {
                 requests.holdWrites();
+                expediteThirdCopy();
                 switchover = new PendingSwitchover(sender, prepare.nodeId());
                 continueSwitchover();
             }
@@ -406,6 +411,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                         Math.min(
                                 repairs.getRetainedIndex(),
                                 data.state().getChildStores().getRetainedIndex()));
+        if (context.space().getLevel() == SpaceLevel.NORMAL) {
+            data.log().raiseFormatLevel(data.state().getFormatLevel());
+        }
         if (logRotation.rotateIfDue() && servingPrimary != null) {
             servingPrimary.refreshCommitLatency();
         }
@@ -414,8 +422,19 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         duplicateStateFilesIfDue();
         savedClockHistory.saveIfDue();
         timings.handleTick(isReportDue);
-        if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves()) {
+        boolean hasRunningMoves = hasRunningMoves();
+        if (hasRunningMoves) {
+            expediteThirdCopy();
+        }
+        if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves) {
             ticks.recordActivity();
+        }
+    }
+
+    /** A move or a switchover should not wait for a batch of the third copy, or for a stall of one follower. */
+    private void expediteThirdCopy() {
+        if (roles.getRole() instanceof Primary primary) {
+            primary.expediteThirdCopy(THIRD_COPY_EXPEDITION_NANOS);
         }
     }
 
@@ -495,6 +514,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     @Override
     public void handleScrubEntry(ShardState shard, ControlEntry.ScrubEntry entry) {
         scrubber.handleEntry(shard, entry);
+    }
+
+    @Override
+    public void handleCheckpointMark(long markId) {
+        backup.handleCheckpointMark(markId);
     }
 
     @Override
