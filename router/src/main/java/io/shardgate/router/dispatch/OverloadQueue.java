@@ -46,7 +46,8 @@ final class OverloadQueue {
     private static final int MAX_HELD_BYTES = 8 << 20;
 
     private static final int CALL_OVERHEAD_BYTES = 512;
-    private static final int REQUEST_ID_BUCKET_COUNT = 1 << 14;
+    private static final int REQUEST_ID_BUCKET_COUNT = 1 << 18;
+    private static final int HELD_BIT = Integer.MIN_VALUE;
 
     /** The held calls of one limit, each deque oldest first. */
     private static final class Backlog {
@@ -79,8 +80,8 @@ final class OverloadQueue {
     private final Map<QueueDelayLimit, Backlog> backlogsByLimit = new LinkedHashMap<>();
     private final long[] evidenceEndNanosByFlowBucket = new long[1 << RequestTable.FLOW_BUCKET_BITS];
 
-    /** The hashes of the held writes' request IDs. A collision only hides a resend. */
-    private final int[] heldIdHashes = new int[REQUEST_ID_BUCKET_COUNT];
+    /** The hashes of the request IDs of recently held writes, each with {@link #HELD_BIT} until its hold ends. A collision only hides a resend. */
+    private int[] recentIdHashes = {};
 
     private int heldCount;
     private long heldBytes;
@@ -146,20 +147,26 @@ final class OverloadQueue {
     }
 
     private void holdCall(RoutedRequest call, Backlog backlog, long nowNanos) {
-        boolean isResend = false;
-        if (hasClientRequestId(call)) {
-            int hash = Arrays.hashCode(call.requestId);
-            isResend = heldIdHashes[computeIdBucket(hash)] == hash;
-            heldIdHashes[computeIdBucket(hash)] = hash;
-            if (isResend) {
-                recordResend(call, nowNanos);
-            }
-        }
+        boolean isResend = hasClientRequestId(call) && recordRequestId(call, nowNanos);
         (isResend || hasOldRequestId(call.requestId) ? backlog.resends : backlog.firstAttempts).add(call);
         heldCount++;
         heldBytes += CALL_OVERHEAD_BYTES + call.requestBytes;
         holdCounter.accept(1);
         releaseTask.deferRun();
+    }
+
+    /** Returns whether an earlier attempt of {@code write} was held. */
+    private boolean recordRequestId(RoutedRequest write, long nowNanos) {
+        if (recentIdHashes.length == 0) {
+            recentIdHashes = new int[REQUEST_ID_BUCKET_COUNT];
+        }
+        int hash = Arrays.hashCode(write.requestId) | HELD_BIT;
+        int formerHash = recentIdHashes[computeIdBucket(hash)];
+        recentIdHashes[computeIdBucket(hash)] = hash;
+        if (formerHash == hash) {
+            recordResend(write, nowNanos);
+        }
+        return (formerHash | HELD_BIT) == hash;
     }
 
     private boolean hasOldRequestId(byte @Nullable [] requestId) {
@@ -209,7 +216,7 @@ final class OverloadQueue {
         heldCount--;
         heldBytes -= CALL_OVERHEAD_BYTES + call.requestBytes;
         if (hasClientRequestId(call)) {
-            heldIdHashes[computeIdBucket(Arrays.hashCode(call.requestId))] = 0;
+            recentIdHashes[computeIdBucket(Arrays.hashCode(call.requestId))] &= ~HELD_BIT;
         }
         receiver.accept(call, nowNanos);
     }

@@ -1,6 +1,7 @@
 package io.shardgate.router.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
@@ -22,7 +23,7 @@ class QueueDelayTest {
 
     private record QueuedRequest(SentMessage<DataRequest> request, long sendMillis) {}
 
-    private final RouterFixture fixture = new RouterFixture();
+    private final RouterFixture fixture = RouterFixture.createWithShardCount(2);
     private final RecordingClient client = createClient("game");
     private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
     private int utilizationPercent = 99;
@@ -35,7 +36,7 @@ class QueueDelayTest {
 
     @ParameterizedTest
     @CsvSource({"500 GET b, 65, 40", "500 INCR b, 147, 135"})
-    void refusesTheExcessOfAThreefoldLoadAtOnceAndRecoversAtOnce(
+    void sendsOnlyTheCapacityOfAThreefoldLoadAndRecovers(
             String command, long expectedStartLatencyMillis, long expectedMaxLatencyMillis) {
         runLoad(command, 6, 500);
         runLoad(command, 30, 500);
@@ -44,6 +45,10 @@ class QueueDelayTest {
         assertThat(answerCount).isEqualTo(2_000 * CAPACITY_PER_MILLI);
         assertThat(maxLatencyMillis).isLessThan(expectedMaxLatencyMillis);
 
+        assertThat(refusalCount).isCloseTo(2_000 * 2 * CAPACITY_PER_MILLI, withinPercentage(2));
+
+        // The held calls use the spare capacity, or reach half of their timeout.
+        runLoad(command, 6, 300);
         runLoad(command, 6, 400);
         assertThat(refusalCount).isZero();
         assertThat(queue).hasSizeLessThan(20);
@@ -60,11 +65,23 @@ class QueueDelayTest {
     void admitsOrderedCommandsAndAnotherClientDuringAnOverload() {
         runLoad(WRITE, 6, 500);
         runLoad(WRITE, 30, 500);
-        assertThat(client.sendCommands("CALL 0 1 0 r 400 INCR b")).contains("-TRYAGAIN");
+        fixture.takeRequests();
+        client.sendCommands("CALL 0 1 0 r 400 INCR b");
 
         assertThat(new RecordingClient(fixture.router).sendCommands("SET c 1")).isEmpty();
         assertThat(createClient("shop").sendCommands("CALL 0 1 0 s 100 INCR c")).isEmpty();
         assertThat(fixture.takeRequests()).map(RouterFixture::formatCommand).containsExactly("SET c 1", "INCR c");
+    }
+
+    @Test
+    void admitsAnotherShardOfTheGroupDuringAnOverload() {
+        runLoad(WRITE, 6, 500);
+        runLoad(WRITE, 30, 500);
+        fixture.takeRequests();
+        client.sendCommands("CALL 0 1 0 r 400 INCR b");
+        client.sendCommands("CALL -1 1 0 s 400 INCR a");
+
+        assertThat(fixture.takeRequests()).map(RouterFixture::formatCommand).containsExactly("INCR a");
     }
 
     @Test
@@ -136,14 +153,19 @@ class QueueDelayTest {
         maxLatencyMillis = 0;
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
             for (int index = 0; index < offeredPerMilli; index++) {
-                refusalCount += client.sendCommands(createCall(command)).contains("-TRYAGAIN") ? 1 : 0;
+                countRefusals(client.sendCommands(createCall(command)));
             }
             List<SentMessage<DataRequest>> requests = fixture.takeRequests();
             requests.forEach(request -> queue.add(new QueuedRequest(request, nowMillis)));
             answerDueRequests();
             fixture.environment.advanceMillis(1);
-            assertThat(client.takeOutput()).doesNotContain("-TRYAGAIN", "-TIMEOUT");
+            countRefusals(client.takeOutput());
         }
+    }
+
+    private void countRefusals(String output) {
+        assertThat(output).doesNotContain("-TIMEOUT");
+        refusalCount += output.split("-TRYAGAIN", -1).length - 1;
     }
 
     private void answerDueRequests() {
