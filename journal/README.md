@@ -152,6 +152,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Tuning constants](tuning-constants.md)
 - [Runs of release 0.2.0](runs-of-0.2.0.md)
 - [Admission by queue delay](queue-delay.md)
+- [Reads of `MULTIPLEX` without options](plain-call-reads.md)
 
 ## Deployment and security
 

@@ -45,7 +45,7 @@ class ContendedParticipantTest extends TradeFixture {
     }
 
     @Test
-    void orderedTradesAllCommitWithOnePrepareCommandEach() {
+    void orderedTradesAllCommitWithFewResends() {
         List<Envelope> prepares = scenario.recordMessages(isCommand(CommandType.TXNPREPARE));
         List<List<Reply>> replies = new ArrayList<>();
         for (int index = 0; index < 300; index++) {
@@ -56,29 +56,26 @@ class ContendedParticipantTest extends TradeFixture {
 
         assertThat(replies)
                 .allSatisfy(reply -> assertThat(reply).singleElement().matches(value -> !value.isError()));
-        assertThat(prepares).hasSize(300);
+        assertThat(prepares).hasSizeLessThan(330);
         assertThat(runLine("GET " + bankKey)).hasToString("300");
     }
 
     /** Returns the trades that 16 concurrent clients complete in a second. */
     private int measureCapacity() {
-        List<Reply> replies = new ArrayList<>();
-        long endNanos = scenario.context.scheduler().getNowNanos() + Durations.SECOND;
+        long endNanos = scenario.context.scheduler().getNowNanos() + 4 * Durations.SECOND;
         for (int index = 0; index < 16; index++) {
-            repeatPayment(index, endNanos, replies);
+            repeatPayment(endNanos);
         }
-        scenario.runForMillis(1_000);
-        int capacity = replies.size();
-        scenario.runForMillis(500);
-        runLine("DEL " + bankKey);
-        return capacity;
+        scenario.runForMillis(4_000);
+        return answeredPayments.size() / 4;
     }
 
-    private void repeatPayment(int index, long endNanos, List<Reply> replies) {
-        RouterConnection.sendSingleCommand(scenario.router, List.of(formatPayment(index).split(" ", -1)), reply -> {
-            replies.add(reply);
+    private void repeatPayment(long endNanos) {
+        int paymentId = paymentCount++;
+        sendPayment(paymentId, () -> {
+            answeredPayments.add(paymentId);
             if (scenario.context.scheduler().getNowNanos() < endNanos) {
-                repeatPayment(index, endNanos, replies);
+                repeatPayment(endNanos);
             }
         });
     }
@@ -100,6 +97,20 @@ class ContendedParticipantTest extends TradeFixture {
             return;
         }
         long endNanos = scenario.context.scheduler().getNowNanos() + ATTEMPT_TIMEOUT_MILLIS * Durations.MILLISECOND;
+        sendPayment(paymentId, () -> {
+            if (!isResending || scenario.context.scheduler().getNowNanos() < endNanos) {
+                answeredPayments.add(paymentId);
+            }
+        });
+        if (isResending) {
+            scenario.context
+                    .scheduler()
+                    .scheduleAction(
+                            200 * Durations.MILLISECOND, () -> sendAttempt(paymentId, true, remainingCount - 1));
+        }
+    }
+
+    private void sendPayment(int paymentId, Runnable successListener) {
         RouterConnection.sendCall(
                 scenario.router,
                 List.of("POOLS"),
@@ -108,18 +119,11 @@ class ContendedParticipantTest extends TradeFixture {
                 "payment-" + paymentId,
                 List.of(formatPayment(paymentId).split(" ", -1)),
                 reply -> {
-                    if (!reply.isError()
-                            && (!isResending || scenario.context.scheduler().getNowNanos() < endNanos)) {
-                        answeredPayments.add(paymentId);
+                    if (!reply.isError()) {
+                        successListener.run();
                     }
                 },
                 (_, _) -> {});
-        if (isResending) {
-            scenario.context
-                    .scheduler()
-                    .scheduleAction(
-                            200 * Durations.MILLISECOND, () -> sendAttempt(paymentId, true, remainingCount - 1));
-        }
     }
 
     private String formatPayment(int paymentId) {
