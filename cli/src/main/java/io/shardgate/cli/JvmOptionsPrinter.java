@@ -1,5 +1,6 @@
 package io.shardgate.cli;
 
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
@@ -25,12 +26,13 @@ public final class JvmOptionsPrinter {
 
     private static List<String> listServerOptions(Role role, String[] arguments) {
         ResourceOptions options = new ResourceOptions();
+        MembersOption members = new MembersOption();
         try {
-            new CommandLine(options).setUnmatchedArgumentsAllowed(true).parseArgs(arguments);
-            return JvmOptions.listServerOptions(role, options.resolveResources(role));
+            new CommandLine(options).addMixin("members", members).setUnmatchedArgumentsAllowed(true).parseArgs(arguments);
+            return JvmOptions.listServerOptions(role, options.resolveResources(role, members.getMemberCount()));
         } catch (CommandLine.ParameterException | CliException exception) {
             // The command itself reports the invalid option.
-            return JvmOptions.listServerOptions(role, new ResourceOptions().resolveResources(role));
+            return JvmOptions.listServerOptions(role, new ResourceOptions().resolveResources(role, 1));
         }
     }
 }

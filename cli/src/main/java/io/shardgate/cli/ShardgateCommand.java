@@ -1,5 +1,6 @@
 package io.shardgate.cli;
 
+import io.shardgate.core.runtime.Release;
 import io.shardgate.bench.ByteSize;
 import io.shardgate.cli.admin.BackupCommand;
 import io.shardgate.cli.admin.BalancerCommand;
@@ -118,7 +119,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
 
     @Override
     public String[] getVersion() {
-        return new String[] {"shardgate " + getClass().getPackage().getImplementationVersion()};
+        return new String[] {"shardgate " + Release.VERSION};
     }
 
     /**

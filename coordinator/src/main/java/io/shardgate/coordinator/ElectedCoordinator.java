@@ -115,7 +115,7 @@ final class ElectedCoordinator {
         publisher = new MapPublisher(context);
         state = new ClusterState(context, publisher, stored);
         formatLevels = new FormatLevelManager(context, state, formatLevel, candidates);
-        coordinators = new CoordinatorRegistry(store, context.writer, candidates, stored.coordinatorNames());
+        coordinators = new CoordinatorRegistry(store, context.writer, candidates, stored.coordinatorNames(), mesh);
         coordinators.recordNames();
         registry = new NodeRegistry(context, state);
         tracker = new MoveTracker(context, state, stored.moves());

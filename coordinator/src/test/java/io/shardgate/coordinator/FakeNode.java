@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.CommitProbe;
@@ -51,6 +52,7 @@ final class FakeNode extends RecordingPeer {
     long commitStallMillis;
     long shardBaseIndex;
     NodeCapacity capacity;
+    ProcessDescription process;
     long lastTerm;
     long lastIndex;
     int excludedPosition = Membership.NO_POSITION;
@@ -160,8 +162,7 @@ final class FakeNode extends RecordingPeer {
                 shardBaseIndex,
                 FormatLevels.MAX_SUPPORTED,
                 0,
-                0,
-                List.of()));
+                0, List.of(), process));
     }
 
     @Override

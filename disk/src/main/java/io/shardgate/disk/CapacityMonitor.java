@@ -1,5 +1,7 @@
 package io.shardgate.disk;
 
+import io.shardgate.disk.store.StoreEngine;
+import java.util.List;
 import static io.shardgate.core.runtime.ByteSizes.formatSize;
 
 import io.shardgate.core.disk.DescriptorUsage;
@@ -26,7 +28,7 @@ final class CapacityMonitor implements AutoCloseable {
     private static final long MAX_COMPACTION_RESERVE_BYTES = 512 << 20;
 
     private final SpaceReserve reserve;
-    private final StoreCatalog stores;
+    private final StoreEngine stores;
     private final DescriptorBudget descriptorBudget = new DescriptorBudget();
     private final BackgroundThread thread = new BackgroundThread("capacity-monitor", this::updateMeasurements);
     private volatile VolumeSpace space;
@@ -34,7 +36,7 @@ final class CapacityMonitor implements AutoCloseable {
     private long nextDescriptorCountNanos = System.nanoTime();
     private int countedStoreCount;
 
-    CapacityMonitor(SpaceReserve reserve, StoreCatalog stores) throws IOException {
+    CapacityMonitor(SpaceReserve reserve, StoreEngine stores) throws IOException {
         this.reserve = reserve;
         this.stores = stores;
         space = measureSpace(stores.measureUsage());
@@ -57,12 +59,16 @@ final class CapacityMonitor implements AutoCloseable {
         return descriptors;
     }
 
-    /** Throws unless the space and the descriptors suffice to open every store. */
-    void checkStartUp() throws IOException {
-        int storeCount = stores.listStores().size();
-        long requiredCount = descriptors.openCount()
-                + DescriptorBudget.START_UP_DESCRIPTOR_COUNT
-                + stores.countRequiredDescriptors();
+    /** Throws unless the space and the descriptors suffice to open every store of {@code catalogs}. */
+    void checkStartUp(List<StoreCatalog> catalogs) throws IOException {
+        space = measureSpace(stores.measureUsage());
+        descriptors = descriptorBudget.countDescriptors();
+        int storeCount = 0;
+        long requiredCount = descriptors.openCount();
+        for (StoreCatalog catalog : catalogs) {
+            storeCount += catalog.listStores().size();
+            requiredCount += DescriptorBudget.START_UP_DESCRIPTOR_COUNT + catalog.countRequiredDescriptors();
+        }
         if (requiredCount > descriptors.limit()) {
             throw new IOException(storeCount + " shards need " + requiredCount + " file descriptors, but the limit is "
                     + descriptors.limit() + "; raise it with 'ulimit -n' or LimitNOFILE");
@@ -82,7 +88,7 @@ final class CapacityMonitor implements AutoCloseable {
     }
 
     private void updateMeasurements() throws IOException {
-        StoreCatalog.Usage usage = stores.measureUsage();
+        StoreEngine.Usage usage = stores.measureUsage();
         space = measureSpace(usage);
         stores.adaptToSpace(space);
         if (usage.storeCount() != countedStoreCount
@@ -95,7 +101,7 @@ final class CapacityMonitor implements AutoCloseable {
         reserve.resizeReserve(computeReserveBytes(usage, space.totalBytes()), space.getMinAvailableBytes() * 4);
     }
 
-    private static long computeReserveBytes(StoreCatalog.Usage usage, long totalBytes) {
+    private static long computeReserveBytes(StoreEngine.Usage usage, long totalBytes) {
         long targetBytes = MIN_RESERVE_BYTES
                 + usage.storeCount() * SpaceReserve.STORE_METADATA_BYTES
                 + usage.unflushedBytes()
@@ -104,7 +110,7 @@ final class CapacityMonitor implements AutoCloseable {
     }
 
     /** The reserve is read first, so that a concurrent release cannot make the sum too small. */
-    private VolumeSpace measureSpace(StoreCatalog.Usage usage) throws IOException {
+    private VolumeSpace measureSpace(StoreEngine.Usage usage) throws IOException {
         long reserveBytes = reserve.getSizeBytes() - usage.unflushedBytes();
         FileStore fileStore = reserve.getFileStore();
         long freeBytes = fileStore.getUsableSpace();

@@ -49,8 +49,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** The distance from the port of a storage node to that of its transfer service. */
     public static final int TRANSFER_PORT_OFFSET = 2;
 
-    private static final Duration STORE_IDLE_DELAY = Duration.ofSeconds(20);
-
     private final DataDirectory dataDirectory;
     private final long directoryBirthTimeNanos;
     private final FileDeleter deleter;
@@ -62,12 +60,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final StoreCatalog stores;
     private final Quarantines quarantines;
     private final CapacityMonitor capacity;
+    private final @Nullable SharedVolume ownVolume;
     private final CloseGuard guard = new CloseGuard("disk");
     private final AtomicLong operationCount = new AtomicLong();
     private volatile @Nullable SegmentedLog log;
     private volatile @Nullable TransferService transferService;
 
-    private FileDisk(DiskSettings settings, DataDirectory dataDirectory, FileDeleter deleter) throws IOException {
+    private FileDisk(DiskSettings settings, DataDirectory dataDirectory, FileDeleter deleter, SharedVolume volume, boolean ownsVolume) throws IOException {
+ownVolume = ownsVolume ? volume : null;
         this.dataDirectory = dataDirectory;
         this.deleter = deleter;
         directoryBirthTimeNanos = dataDirectory.readBirthTimeNanos();
@@ -85,23 +85,36 @@ public final class FileDisk implements Disk, AutoCloseable {
                 liveDirectory.resolve("stores"),
                 temporaryDirectory,
                 stateDirectory,
-                settings.memoryBytes(),
                 settings.nodeId(),
-                settings.transferAddress(),
-                STORE_IDLE_DELAY);
-        stores = new StoreCatalog(storeSettings, deleter);
-        capacity = new CapacityMonitor(deleter.getReserve(), stores);
+                settings.transferAddress());
+        stores = new StoreCatalog(storeSettings, deleter, volume.engine);
+        capacity = volume.capacity;
     }
 
     /** Locks the data directory, and creates it if it is absent. It reads no content, so it finds no corruption. */
     public static FileDisk openDisk(DiskSettings settings) {
+        SharedVolume volume = SharedVolume.openVolume(settings.dataDirectory(), settings.memoryBytes(), 1);
+        try {
+            return openDisk(settings, volume, true);
+        } catch (RuntimeException e) {
+            volume.close();
+            throw e;
+        }
+    }
+
+    /** Like {@link #openDisk(DiskSettings)}, with the memory of {@code volume}, which the caller closes after this disk. */
+    public static FileDisk openDisk(DiskSettings settings, SharedVolume volume) {
+        return openDisk(settings, volume, false);
+    }
+
+    private static FileDisk openDisk(DiskSettings settings, SharedVolume volume, boolean ownsVolume) {
         try {
             DataDirectory dataDirectory = DataDirectory.lockDirectory(settings.dataDirectory());
             FileDeleter deleter = null;
             try {
                 dataDirectory.prepareDirectories();
-                deleter = new FileDeleter(dataDirectory.getTrashDirectory());
-                return new FileDisk(settings, dataDirectory, deleter);
+                deleter = new FileDeleter(dataDirectory.getTrashDirectory(), volume.reserve);
+                return new FileDisk(settings, dataDirectory, deleter, volume, ownsVolume);
             } catch (IOException | RuntimeException e) {
                 try (dataDirectory;
                         FileDeleter _ = deleter) {
@@ -149,9 +162,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         return capacity.getDescriptors();
     }
 
-    /** Throws unless the disk space and the limit on file descriptors suffice to open every store. */
-    public void checkCapacity() {
-        runOperation("use dataDirectory=" + dataDirectory.getRoot(), capacity::checkStartUp);
+    StoreCatalog getStores() {
+        return stores;
     }
 
     /** Returns a number that increases with each step of a recovery from this disk. Does not block. */
@@ -363,9 +375,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private void closeFiles() throws IOException {
         guard.waitForCalls();
-        try (deleter;
-                stores;
-                capacity) {
+        try (deleter; ownVolume; stores) {
             for (ContinuityFile file : continuityFilesByDiskId.values()) {
                 file.close();
             }
@@ -395,7 +405,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         });
     }
 
-    private static UncheckedIOException convertException(String description, IOException cause) {
+    static UncheckedIOException convertException(String description, IOException cause) {
         // The message of a subclass, such as AccessDeniedException, is only a path.
         String reason = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
         return new UncheckedIOException("cannot " + description + ": " + reason, cause);

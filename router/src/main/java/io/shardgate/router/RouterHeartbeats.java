@@ -1,5 +1,6 @@
 package io.shardgate.router;
 
+import io.shardgate.core.runtime.Release;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
@@ -42,7 +43,7 @@ public final class RouterHeartbeats {
             Peer coordinator = environment.getCoordinatorPeer(address);
             if (coordinator.isWritable()) {
                 coordinator.sendMessage(
-                        new RouterHeartbeat(environment.getNodeId(), isStopping, problemSupplier.get()));
+                        new RouterHeartbeat(environment.getNodeId(), isStopping, problemSupplier.get(), Release.VERSION));
             }
         }
     }

@@ -1,5 +1,9 @@
 package io.shardgate.server;
 
+import io.shardgate.core.runtime.Metrics;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import io.shardgate.core.runtime.Release;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -35,10 +39,8 @@ import org.slf4j.LoggerFactory;
 /** The life cycle that the coordinator, storage and router processes share. {@link ProcessRunner} drives it. */
 public abstract class ServerProcess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
     private final ProcessSettings settings;
-    private final LearnedCoordinators learned;
     private final ProcessIdentity identity;
     private final ExecutorService addressWriter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("address-writer").factory());
@@ -51,7 +53,6 @@ public abstract class ServerProcess implements AutoCloseable {
 
     ServerProcess(ProcessSettings settings, LearnedCoordinators learned) {
         this.settings = settings;
-        this.learned = learned;
         this.identity = new ProcessIdentity(settings.nodeId(), learned.loadDirectory(addressWriter));
     }
 
@@ -81,9 +82,8 @@ public abstract class ServerProcess implements AutoCloseable {
             registry = new MetricRegistry();
             HttpServer server = new HttpServer(settings.getHttpAddress(), settings.createTransportSettings(), registry);
             httpServer = addResource(server);
-            if (settings.areLinkFaultsEnabled()) {
-                startLinkFaultAgent();
-            }
+            startLinkFaultAgent(identity);
+            registry.createMetrics(Runnable::run).registerGauge("shardgate_build_info", "1, with the release as a label", () -> 1, "version", Release.VERSION);
             monitorCertificate();
             startComponents(server);
             codecWarmUp.join();
@@ -105,9 +105,12 @@ public abstract class ServerProcess implements AutoCloseable {
                         : ", in " + settings.location().formatName());
     }
 
-    private void startLinkFaultAgent() {
+    /** Does nothing unless link faults are enabled. */
+    final void startLinkFaultAgent(ProcessIdentity affectedIdentity) {
+        if (settings.areLinkFaultsEnabled()) {
         NettyEnvironment environment = createAgentEnvironment("link-faults");
-        environment.startStateMachine(() -> new LinkFaultAgent(environment, identity, settings.coordinatorAddresses()));
+        environment.startStateMachine(() -> new LinkFaultAgent(environment, affectedIdentity, settings.coordinatorAddresses()));
+        }
     }
 
     private void monitorCertificate() {
@@ -147,11 +150,13 @@ public abstract class ServerProcess implements AutoCloseable {
                 this::handleFailure));
     }
 
-    /** Keeps the clients that know only the coordinator processes which an earlier process with {@code continuityId} has reached. */
-    final void inheritIncarnations(long continuityId) {
-        identity.inheritIncarnations(
-                learned.readIncarnations(continuityId),
-                incarnations -> addressWriter.execute(() -> learned.storeIncarnations(continuityId, incarnations)));
+    final ProcessIdentity getIdentity() {
+        return identity;
+    }
+
+    /** Returns the thread that writes the files of {@link LearnedCoordinators}. */
+    final Executor getAddressWriter() {
+        return addressWriter;
     }
 
     /** Registers {@code resource} to be closed before those that were added earlier. */
@@ -161,17 +166,27 @@ public abstract class ServerProcess implements AutoCloseable {
     }
 
     final NettyEnvironment createEnvironment(String name, Service service, String... metricLabels) {
+        return createEnvironment(name, identity, service, this::handleFailure, metricLabels);
+    }
+
+    /** Creates an environment for one of several nodes in the process. */
+    final NettyEnvironment createEnvironment(String name, ProcessIdentity nodeIdentity, Service service, Consumer<Throwable> failureHandler, String... metricLabels) {
         NettyEnvironment environment = addResource(new NettyEnvironment(
                 name,
-                identity,
+                nodeIdentity,
                 service,
                 settings.createTransportSettings(),
                 registry,
-                this::handleFailure,
+                failureHandler,
                 metricLabels));
         environment.setBatchInterval(settings.batchInterval());
         environment.setLocation(settings.location());
         return environment;
+    }
+
+    /** Returns metrics without labels, whose gauges are evaluated on {@code executor}. */
+    final Metrics createMetrics(Executor executor) {
+        return registry.createMetrics(executor);
     }
 
     /** Receives the fatal exception of a component, on any thread. */
@@ -197,19 +212,6 @@ public abstract class ServerProcess implements AutoCloseable {
             identity.forgetClusterId();
             isDiscardingCluster.set(false);
             startProcess();
-        }
-    }
-
-    /** Polls {@code condition} on the environment's thread. Returns false after {@code timeout} or a failure. */
-    static boolean pollEventLoop(NettyEnvironment environment, BooleanSupplier condition, Duration timeout) {
-        Deadline deadline = new Deadline(timeout, POLL_INTERVAL);
-        try {
-            return deadline.waitUntil(() -> environment
-                    .callAsync(condition::getAsBoolean)
-                    .orTimeout(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)
-                    .join());
-        } catch (CompletionException e) {
-            return false;
         }
     }
 

@@ -1,43 +1,44 @@
 package io.shardgate.server;
 
-import io.shardgate.backup.backend.ObjectStores;
 import io.shardgate.commands.EngineWarmUp;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.runtime.Metrics;
-import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
+import io.shardgate.disk.SharedVolume;
 import io.shardgate.disk.store.NativeLibrary;
-import io.shardgate.storage.StorageNode;
-import io.shardgate.storage.shard.StoreLineage;
+import io.shardgate.storage.runtime.ProcessShare;
 import io.shardgate.transport.BackgroundAffinity;
+import io.shardgate.transport.Deadline;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Service;
-import io.shardgate.transport.StallReporter;
+import io.shardgate.transport.SharedWorkers;
 import io.shardgate.transport.http.HttpServer;
 import java.io.File;
-import java.nio.file.Path;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A storage node and its checkpoint transfer service, each on its own event loop. After damaged data is detected, the
- * process quarantines its files and starts again as a blank member, which its group then restores.
+ * Hosts the members of a storage process, which start, stop and fail together. After damaged data is detected, the process
+ * quarantines the files of that member and restarts its components. The member is then blank, and its group restores it.
  */
 public final class StorageProcess extends ServerProcess {
-    private record RunningNode(NettyEnvironment environment, StorageNode node) {}
-
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageProcess.class);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
     /** A volume that overflows again within this time continues a series of restarts. */
     private static final Duration MIN_REOPENING_INTERVAL = Duration.ofSeconds(5);
 
@@ -47,35 +48,30 @@ public final class StorageProcess extends ServerProcess {
     /** A close that takes longer is a hang, as for the watchdog. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
 
-    /** Further corruption indicates failing hardware, so it stops the process. */
-    private static final int MAXIMUM_QUARANTINE_COUNT = 3;
-
     private final StorageProcessSettings settings;
-    private final DiskSettings diskSettings;
-    private final AtomicReference<@Nullable Throwable> pendingCorruption = new AtomicReference<>();
+    private final List<MemberSlot> slots;
     private final AtomicBoolean isReopening = new AtomicBoolean();
     private long nextReopeningNanos = System.nanoTime();
-    private volatile @Nullable RunningNode runningNode;
-    private int quarantineCount;
+
+    /** Empty unless all members have started. */
+    private volatile List<StorageMember> members = List.of();
+
     private int reopeningCount;
 
     private StorageProcess(StorageProcessSettings settings) {
-        super(
-                settings.process(),
-                LearnedCoordinators.locateInDataDirectory(settings.dataDirectory(), settings.process()));
+        super(settings.process(), LearnedCoordinators.locateInDataDirectory(settings.dataDirectory(), settings.process()));
         this.settings = settings;
-        this.diskSettings = new DiskSettings(
-                settings.dataDirectory(),
-                settings.getDiskMemoryBytes(),
-                settings.process().nodeId(),
-                settings.process()
-                        .advertisedAddress()
-                        .addPortOffset(FileDisk.TRANSFER_PORT_OFFSET)
-                        .toString(),
-                settings.process().continuityDirectory());
+        slots = IntStream.range(0, settings.memberCount())
+                .mapToObj(index -> new MemberSlot(settings, index, getIdentity(), getAddressWriter()))
+                .toList();
     }
 
     public static StorageProcess startProcess(StorageProcessSettings settings) {
+        try {
+            MemberDirectories.checkDirectories(settings.dataDirectory(), settings.memberCount());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the members in dataDirectory=" + settings.dataDirectory() + ": " + e, e);
+        }
         StorageProcess process = new StorageProcess(settings);
         process.startOrQuarantine();
         return process;
@@ -85,77 +81,108 @@ public final class StorageProcess extends ServerProcess {
         try {
             startProcess();
         } catch (RuntimeException e) {
-            if (isCorruption(e)) {
-                pendingCorruption.compareAndSet(null, e);
-            } else if (pendingCorruption.get() == null) {
+            if (!hasCorruptMember()) {
                 throw e;
             }
             quarantineAndRestart();
         }
     }
 
+    /** Resources close in reverse order: the event loops, the shared workers, the disks, and then the volume. */
     @Override
     void startComponents(HttpServer httpServer) {
         Thread.ofPlatform().daemon().name("warm-up-engine").start(EngineWarmUp::executeSamples);
         StorageWatchdog watchdog = addResource(new StorageWatchdog(this::handleFailure));
         NativeLibrary.loadForNode(settings.dataDirectory());
-        FileDisk disk = addResource(FileDisk.openDisk(diskSettings));
-        watchdog.watchDisk(disk);
-        disk.checkCapacity();
-        NettyEnvironment transferEnvironment = createEnvironment("transfer", Service.TRANSFER);
-        transferEnvironment.startStateMachine(
-                () -> disk.createTransferService(transferEnvironment, transferEnvironment));
-        transferEnvironment.startListener(
-                settings.process().listenAddress().addPortOffset(FileDisk.TRANSFER_PORT_OFFSET));
-        registerDiskGauges(transferEnvironment.getMetrics());
-        NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
-        environment.prioritizeThreads(WorkerLane.LOG);
-        environment.startWorkers(WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ, WorkerLane.BACKGROUND);
+        SharedVolume volume = addResource(SharedVolume.openVolume(settings.dataDirectory(), settings.getDiskMemoryBytes(), slots.size()));
+        List<FileDisk> disks = slots.stream().map(slot -> openDisk(slot, volume, watchdog)).toList();
+        volume.checkCapacity(disks);
+        NodeResources resources = new NodeResources(
+                addResource(new SharedWorkers("storage", slots.size())),
+                watchdog,
+                ProcessShare.createShares(settings.process().nodeId(), slots.size()));
+        watchdog.watchWorkers(resources.workers());
         addResource(BackgroundAffinity.startUpdates());
-        environment.execute(watchdog::beginRecovery);
-        StorageNode node = environment.startStateMachine(
-                () -> new StorageNode(environment, disk, settings.createStorageSettings(), new ObjectStores()));
-        inheritIncarnations(environment.callAsync(node::getStatus).join().continuityId());
-        environment.startListener(settings.process().listenAddress());
-        new StallReporter(
-                        transferEnvironment,
-                        environment,
-                        settings.process().nodeId(),
-                        settings.process().coordinatorAddresses())
-                .startReports();
-        httpServer.setReadinessCheck(() -> environment.callAsync(node::isReady));
-        watchdog.finishStartUp(List.of(environment, transferEnvironment));
-        runningNode = new RunningNode(environment, node);
+        List<StorageMember> created = slots.stream().map(slot -> createMember(slot, disks.get(slot.index))).toList();
+        watchdog.finishOpening();
+        startMembers(created, resources);
+        httpServer.setReadinessCheck(() -> created.stream()
+                .map(StorageMember::checkReadiness)
+                .reduce(CompletableFuture.completedFuture(true), (left, right) -> left.thenCombine(right, Boolean::logicalAnd)));
+        members = created;
     }
 
-    /** The gauges query the file system, so {@code metrics} must not be those of the storage event loop. */
+    private FileDisk openDisk(MemberSlot slot, SharedVolume volume, StorageWatchdog watchdog) {
+        try {
+            FileDisk disk = addResource(FileDisk.openDisk(slot.diskSettings, volume));
+            watchdog.watchDisk(disk);
+            return disk;
+        } catch (RuntimeException e) {
+            slot.recordFailure(e);
+            throw e;
+        }
+    }
+
+    private StorageMember createMember(MemberSlot slot, FileDisk disk) {
+        String suffix = slot.index == 0 ? "" : "-" + slot.index;
+        String[] labels = slots.size() == 1 ? new String[0] : new String[] {"member", slot.nodeId};
+        Consumer<Throwable> failureHandler = cause -> {
+            slot.recordFailure(cause);
+            handleFailure(cause);
+        };
+        NettyEnvironment transferEnvironment = createEnvironment("transfer" + suffix, slot.identity, Service.TRANSFER, failureHandler, labels);
+        if (slot.index == 0) {
+            registerDiskGauges(createMetrics(transferEnvironment));
+        } else {
+            startLinkFaultAgent(slot.identity);
+        }
+        return new StorageMember(settings, slot, disk, transferEnvironment,
+                createEnvironment("storage" + suffix, slot.identity, Service.STORAGE, failureHandler, labels));
+    }
+
+    /** Each member serves as soon as it has recovered. Waits for all of them, and then throws the first failure. */
+    private static void startMembers(List<StorageMember> created, NodeResources resources) {
+        AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
+        List<CompletableFuture<Void>> starts = new ArrayList<>();
+        for (StorageMember member : created) {
+            Runnable start = () -> {
+                try {
+                    member.startMember(resources);
+                } catch (RuntimeException e) {
+                    firstFailure.compareAndSet(null, e);
+                }
+            };
+            starts.add(CompletableFuture.runAsync(start, Thread.ofPlatform().daemon().name("start-member")::start));
+        }
+        starts.forEach(CompletableFuture::join);
+        RuntimeException failure = firstFailure.get();
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** The gauges query the file system, so {@code metrics} must not be those of a storage event loop. */
     private void registerDiskGauges(Metrics metrics) {
         File directory = settings.dataDirectory().toFile();
-        metrics.registerGauge(
-                "shardgate_disk_free_bytes",
-                "Usable space of the data directory's file system",
-                directory::getUsableSpace);
-        metrics.registerGauge(
-                "shardgate_disk_size_bytes", "Size of the data directory's file system", directory::getTotalSpace);
+        metrics.registerGauge("shardgate_disk_free_bytes", "Usable space of the data directory's file system", directory::getUsableSpace);
+        metrics.registerGauge("shardgate_disk_size_bytes", "Size of the data directory's file system", directory::getTotalSpace);
     }
 
     @Override
     void handleFailure(Throwable cause) {
-        if (isVolumeFull(cause) && runningNode != null) {
+        if (isVolumeFull(cause) && !members.isEmpty()) {
             if (isReopening.compareAndSet(false, true)) {
-                Thread.ofPlatform()
-                        .name("reopen")
-                        .uncaughtExceptionHandler((_, restartFailure) -> super.handleFailure(restartFailure))
-                        .start(() -> reopenFiles(cause));
+                startRestartThread("reopen", () -> reopenFiles(cause));
             }
-        } else if (!isCorruption(cause)) {
+        } else if (isCorruption(cause)) {
+            startRestartThread("quarantine", this::quarantineAndRestart);
+        } else {
             super.handleFailure(cause);
-        } else if (pendingCorruption.compareAndSet(null, cause)) {
-            Thread.ofPlatform()
-                    .name("quarantine")
-                    .uncaughtExceptionHandler((_, restartFailure) -> super.handleFailure(restartFailure))
-                    .start(this::quarantineAndRestart);
         }
+    }
+
+    private void startRestartThread(String name, Runnable restart) {
+        Thread.ofPlatform().name(name).uncaughtExceptionHandler((_, restartFailure) -> super.handleFailure(restartFailure)).start(restart);
     }
 
     /** Neither the JDK nor RocksDB's background errors expose the error number. */
@@ -180,73 +207,52 @@ public final class StorageProcess extends ServerProcess {
                 CompletableFuture.delayedExecutor(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
         closeResources();
         closeTimeout.cancel(false);
-        runningNode = null;
+        members = List.of();
         isReopening.set(false);
         startOrQuarantine();
         nextReopeningNanos = System.nanoTime() + MIN_REOPENING_INTERVAL.toNanos();
     }
 
-    private static boolean isCorruption(Throwable failure) {
+    static boolean isCorruption(Throwable failure) {
         return ProcessRunner.listCauses(failure).stream().anyMatch(CorruptionException.class::isInstance);
     }
 
+    private boolean hasCorruptMember() {
+        return slots.stream().anyMatch(MemberSlot::isCorrupt);
+    }
+
     private synchronized void quarantineAndRestart() {
-        Throwable corruption = pendingCorruption.get();
-        if (corruption == null || isClosed() || getFailure().isDone()) {
+        if (!hasCorruptMember() || isClosed() || getFailure().isDone()) {
             return;
         }
-        runningNode = null;
+        members = List.of();
         closeResources();
-        pendingCorruption.set(null);
-        if (++quarantineCount > MAXIMUM_QUARANTINE_COUNT) {
-            throw new IllegalStateException(
-                    "dataDirectory=" + settings.dataDirectory() + " was damaged " + quarantineCount + " times",
-                    corruption);
-        }
-        Path quarantineDirectory;
-        try (FileDisk disk = FileDisk.openDisk(diskSettings)) {
-            quarantineDirectory = disk.quarantineFiles(
-                    StoreLineage.createNodeReason(disk::readStateFile, String.valueOf(corruption)));
-        }
-        LOGGER.error("Moved damaged data to {}; restarting as a blank member", quarantineDirectory, corruption);
+        slots.forEach(MemberSlot::quarantineIfCorrupt);
         startOrQuarantine();
     }
 
     @Override
     void deleteClusterFiles() {
-        runningNode = null;
-        Path quarantineDirectory;
-        try (FileDisk disk = FileDisk.openDisk(diskSettings)) {
-            quarantineDirectory = disk.quarantineFiles("a restore has replaced this cluster, which had no writes");
-        }
-        try (FileDisk disk = FileDisk.openDisk(diskSettings)) {
-            disk.deleteQuarantine(quarantineDirectory.getFileName().toString());
-        }
+        members = List.of();
+        slots.forEach(MemberSlot::deleteFilesIfDiscarded);
     }
 
+    /** All primaries switch over at once. */
     @Override
     void drainComponents() {
-        if (runningNode == null) {
-            return;
+        members.forEach(StorageMember::beginShutdown);
+        Deadline handoverDeadline = new Deadline(HANDOVER_TIMEOUT, POLL_INTERVAL);
+        for (StorageMember member : members) {
+            if (!member.waitForHandover(handoverDeadline)) {
+                LOGGER.warn("Stopping {} although no other member became primary within {} s", member.getNodeId(), HANDOVER_TIMEOUT.toSeconds());
+            }
         }
-        NettyEnvironment environment = runningNode.environment();
-        StorageNode node = runningNode.node();
-        // The new primary's appointment may need this member's answer to the fence, so stepping down is not enough.
-        AtomicBoolean wasPrimary = new AtomicBoolean();
-        environment.execute(() -> {
-            wasPrimary.set(node.isPrimary());
-            node.beginShutdown();
-        });
-        BooleanSupplier hasHandedOver = () ->
-                !node.isPrimary() && (!wasPrimary.get() || node.getStatus().route() != null);
-        if (!pollEventLoop(environment, hasHandedOver, HANDOVER_TIMEOUT)) {
-            LOGGER.warn("Stopping although no other member became primary within {} s", HANDOVER_TIMEOUT.toSeconds());
-        }
-        environment.execute(node::requestFlush);
-        if (!pollEventLoop(environment, node::isFlushComplete, FLUSH_TIMEOUT)) {
-            LOGGER.warn(
-                    "The stores were not flushed within {} s, so the next start replays the log",
-                    FLUSH_TIMEOUT.toSeconds());
+        members.forEach(StorageMember::requestFlush);
+        Deadline flushDeadline = new Deadline(FLUSH_TIMEOUT, POLL_INTERVAL);
+        for (StorageMember member : members) {
+            if (!member.waitForFlush(flushDeadline)) {
+                LOGGER.warn("The stores of {} were not flushed within {} s, so the next start replays the log", member.getNodeId(), FLUSH_TIMEOUT.toSeconds());
+            }
         }
     }
 }

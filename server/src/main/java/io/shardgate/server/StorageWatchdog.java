@@ -1,5 +1,10 @@
 package io.shardgate.server;
 
+import io.shardgate.transport.SharedWorkers;
+import java.util.function.Supplier;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Watchdog;
@@ -17,33 +22,50 @@ final class StorageWatchdog implements AutoCloseable {
     /** Half of the watchdog's timeout. */
     private static final Duration MIN_HUNG_CALL_DURATION = Duration.ofSeconds(30);
 
+    private static final String OPENING_NAME = "the start-up";
+
     private final Watchdog watchdog = new Watchdog(this::handleHang);
     private final Consumer<Throwable> failureHandler;
-    private final Thread startingThread = Thread.currentThread();
-    private volatile @Nullable FileDisk disk;
-    private volatile @Nullable Thread recoveryThread;
-    private volatile boolean isStarting = true;
+    private final List<FileDisk> disks = new CopyOnWriteArrayList<>();
+    private final Map<String, Supplier<Watchdog.Task>> startUpsByName = new ConcurrentHashMap<>();
 
-    /** Watches the start-up that the calling thread runs. */
+    /** Watches the calling thread, which opens the disks, until {@link #finishOpening}. */
     StorageWatchdog(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-        watchdog.addTaskSource(this::listStartUpTasks);
+        List<Thread> threads = List.of(Thread.currentThread());
+        startUpsByName.put(OPENING_NAME, () -> new Watchdog.Task(OPENING_NAME, threads, disks.size()));
+        watchdog.addTaskSource(() -> startUpsByName.values().stream().map(Supplier::get).toList());
         watchdog.startChecks();
     }
 
-    void watchDisk(FileDisk openDisk) {
-        disk = openDisk;
-        watchdog.setBackgroundProgressCounter(openDisk::getBackgroundWriteBytes);
+    void watchDisk(FileDisk disk) {
+        disks.add(disk);
+        // The disks share this counter.
+        watchdog.setBackgroundProgressCounter(disk::getBackgroundWriteBytes);
     }
 
-    /** The start-up continues on the calling thread, while the first one waits. */
-    void beginRecovery() {
-        recoveryThread = Thread.currentThread();
+    void watchWorkers(SharedWorkers workers) {
+        watchdog.addTaskSource(workers::listRunningTasks);
     }
 
-    void finishStartUp(List<NettyEnvironment> environments) {
-        environments.forEach(watchdog::watchEnvironment);
-        isStarting = false;
+    void finishOpening() {
+        startUpsByName.remove(OPENING_NAME);
+    }
+
+    /** Watches the start-up that the calling thread runs, and whose recovery runs on {@code environment}. */
+    void watchStartUp(String nodeId, FileDisk disk, NettyEnvironment environment) {
+        List<Thread> threads = List.of(environment.callAsync(Thread::currentThread).join(), Thread.currentThread());
+        String name = formatStartUpName(nodeId);
+        startUpsByName.put(name, () -> new Watchdog.Task(name, threads, disk.getOperationCount()));
+    }
+
+    /** Call it after a failed start-up too. */
+    void finishStartUp(String nodeId) {
+        startUpsByName.remove(formatStartUpName(nodeId));
+    }
+
+    void watchEnvironment(NettyEnvironment environment) {
+        watchdog.watchEnvironment(environment);
     }
 
     @Override
@@ -51,35 +73,23 @@ final class StorageWatchdog implements AutoCloseable {
         watchdog.close();
     }
 
-    private List<Watchdog.Task> listStartUpTasks() {
-        FileDisk openDisk = disk;
-        Thread thread = recoveryThread;
-        List<Thread> threads = thread == null ? List.of(startingThread) : List.of(thread, startingThread);
-        return isStarting
-                ? List.of(
-                        new Watchdog.Task("the start-up", threads, openDisk == null ? 0 : openDisk.getOperationCount()))
-                : List.of();
+    private static String formatStartUpName(String nodeId) {
+        return nodeId + ": " + OPENING_NAME;
     }
 
     private void handleHang(Watchdog.Task task, RuntimeException failure) {
-        FileDisk openDisk = disk;
-        if (openDisk != null) {
-            // If the whole device hangs, so does this write, and no store is marked.
-            CompletableFuture.runAsync(
-                            () -> openDisk.recordHang(task.threads().getFirst(), MIN_HUNG_CALL_DURATION),
-                            action -> Thread.ofPlatform()
-                                    .daemon()
-                                    .name("hang-marker")
-                                    .start(action))
-                    .orTimeout(MARKER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .exceptionally(cause -> {
-                        failure.addSuppressed(cause);
-                        return null;
-                    })
-                    .join();
-        }
+        // If the whole device hangs, so does this write, and no store is marked.
+        CompletableFuture.runAsync(
+                        () -> disks.forEach(disk -> disk.recordHang(task.threads().getFirst(), MIN_HUNG_CALL_DURATION)),
+                        Thread.ofPlatform().daemon().name("hang-marker")::start)
+                .orTimeout(MARKER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(cause -> {
+                    failure.addSuppressed(cause);
+                    return null;
+                })
+                .join();
         failureHandler.accept(failure);
-        if (isStarting) {
+        if (!startUpsByName.isEmpty()) {
             // The thread that would act on the failure is part of the start-up, so the uncaught exception ends the
             // process.
             throw failure;

@@ -140,7 +140,7 @@ final class StatusReporter {
                 context.environment().getCommonFormatLevel(),
                 member.getContinuity().getRetainedContinuityId(),
                 member.getEmptyDirectoryId(),
-                peerSilenceMillis);
+                peerSilenceMillis, context.share().getProcess());
     }
 
     void reportReadLoad() {

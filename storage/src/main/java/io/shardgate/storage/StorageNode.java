@@ -1,5 +1,6 @@
 package io.shardgate.storage;
 
+import io.shardgate.storage.runtime.ProcessShare;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.store.ObjectStore;
@@ -27,14 +28,11 @@ public final class StorageNode implements StateMachine {
     private final ObjectStore.Factory objectStores;
     private @Nullable RunningNode running;
 
-    public StorageNode(Environment environment, Disk disk, StorageSettings settings, ObjectStore.Factory objectStores) {
-        this(environment, disk, settings, objectStores, new ProcessClock(environment));
-    }
-
     public StorageNode(
             Environment environment,
             Disk disk,
             StorageSettings settings,
+            ProcessShare share,
             ObjectStore.Factory objectStores,
             ProcessClock clock) {
         this.objectStores = objectStores;
@@ -46,7 +44,7 @@ public final class StorageNode implements StateMachine {
                 new RemoteClock(),
                 new OutvotedClocks(),
                 new ClockHistoryTracker(clock.getConfirmationMillis()),
-                new SpaceGuard(environment, disk));
+                new SpaceGuard(environment, disk, share), share);
         clock.registerMetrics();
         GroupClock.loadClasses();
     }

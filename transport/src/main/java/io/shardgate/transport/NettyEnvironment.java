@@ -100,7 +100,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         this.settings = settings;
         this.failureHandler = failureHandler;
         this.eventLoop = new BatchingEventLoop(name, settings.ioBackend(), this::runGuarded);
-        this.workerPools = new WorkerPools(name);
+        this.workerPools = new WorkerPools(name, 1);
         this.metrics = registry.createMetrics(this, metricLabels);
         registry.createMetrics(Runnable::run)
                 .registerGauge(
@@ -279,6 +279,11 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         for (WorkerLane lane : serialLanes) {
             execute(() -> workerPools.getLane(lane).execute(ThreadScheduling::requestShortSlice));
         }
+    }
+
+    /** Call it before {@link #startStateMachine}. The caller closes {@code workers} after this environment. */
+    public void shareWorkers(SharedWorkers workers) {
+        workerPools.shareWorkers(workers);
     }
 
     /** Starts the threads of {@code lanes} before their first use, because each start blocks the event loop. */

@@ -18,15 +18,33 @@ final class WorkerPools {
     private static final int BACKGROUND_THREAD_COUNT = 2;
 
     private final String name;
+    private final int threadFactor;
     private final Map<WorkerLane, ExecutorService> lanes = new EnumMap<>(WorkerLane.class);
     private final List<WorkerThread> threads = new CopyOnWriteArrayList<>();
     private @Nullable ExecutorService resolverPool;
 
-    WorkerPools(String name) {
+    private volatile @Nullable SharedWorkers shared;
+
+    /** {@code threadFactor} multiplies the threads of the parallel lanes. */
+    WorkerPools(String name, int threadFactor) {
         this.name = name;
+        this.threadFactor = threadFactor;
+    }
+
+    void shareWorkers(SharedWorkers workers) {
+        shared = workers;
     }
 
     ExecutorService getLane(WorkerLane lane) {
+        return getOwner(lane).getOwnLane(lane);
+    }
+
+    private WorkerPools getOwner(WorkerLane lane) {
+        SharedWorkers workers = shared;
+        return workers != null && SharedWorkers.LANES.contains(lane) ? workers.pools : this;
+    }
+
+    private ExecutorService getOwnLane(WorkerLane lane) {
         ExecutorService pool = lanes.get(lane);
         if (pool == null) {
             String purpose = lane.name().toLowerCase(Locale.ROOT);
@@ -40,16 +58,16 @@ final class WorkerPools {
 
     /** A pool starts another thread for each task until it has all of them. */
     void startThreads(WorkerLane lane) {
-        for (int index = 0; index < getThreadCount(lane); index++) {
+        for (int index = 0; index < getOwner(lane).getThreadCount(lane); index++) {
             getLane(lane).execute(() -> {});
         }
     }
 
-    private static int getThreadCount(WorkerLane lane) {
+    private int getThreadCount(WorkerLane lane) {
         if (lane == WorkerLane.BACKGROUND) {
-            return BACKGROUND_THREAD_COUNT;
+            return BACKGROUND_THREAD_COUNT * threadFactor;
         }
-        return lane.isSerial() ? 1 : READ_THREAD_COUNT;
+        return lane.isSerial() ? 1 : READ_THREAD_COUNT * threadFactor;
     }
 
     /** Returns a pool with a thread for each pending lookup, so that one slow host name delays no other. */

@@ -56,7 +56,7 @@ class WatchdogTest {
 
     @Test
     void blockedArchiveCallIsNoHangAndDelaysNoShutdown() throws Exception {
-        WorkerPools pools = new WorkerPools("test");
+        WorkerPools pools = new WorkerPools("test", 1);
         watchdog.addTaskSource(() -> pools.streamRunningTasks().toList());
         CompletableFuture<Boolean> release = blockLane(pools, WorkerLane.ARCHIVE);
 
@@ -68,7 +68,7 @@ class WatchdogTest {
     @ParameterizedTest
     @EnumSource(value = WorkerLane.class, mode = EnumSource.Mode.EXCLUDE, names = "ARCHIVE")
     void blockedLaneIsReportedWithItsStackAndAnIdleOneIsNot(WorkerLane lane) throws Exception {
-        WorkerPools pools = new WorkerPools("test");
+        WorkerPools pools = new WorkerPools("test", 1);
         watchdog.addTaskSource(() -> pools.streamRunningTasks().toList());
         pools.getLane(lane).submit(() -> {}).get();
         await().until(() -> pools.streamRunningTasks().findAny().isEmpty());

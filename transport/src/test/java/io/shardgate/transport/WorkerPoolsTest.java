@@ -13,7 +13,7 @@ class WorkerPoolsTest {
 
     @Test
     void hungArchiveCallsDelayNoOtherCall() throws InterruptedException {
-        WorkerPools pools = new WorkerPools("test");
+        WorkerPools pools = new WorkerPools("test", 1);
         ExecutorService lane = pools.getLane(WorkerLane.ARCHIVE);
         Semaphore hang = new Semaphore(0);
         try {

@@ -49,8 +49,8 @@ final class SyntheticStatus {
                         .mapToObj(this::createMove)
                         .toList(),
                 new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, "", List.of(), true),
-                List.of(new ProcessStatus("router-0", true, "")),
-                List.of(new ProcessStatus(userText, true, "10.0.0.1:7410")),
+                List.of(new ProcessStatus("router-0", true, "", "")),
+                List.of(new ProcessStatus(userText, true, "10.0.0.1:7410", "")),
                 List.of("group " + DEGRADED_GROUP_ID + ": " + userText + " is not running"),
                 2,
                 new PlacementStatus(List.of(), List.of(), ""),
@@ -103,8 +103,7 @@ final class SyntheticStatus {
                 2,
                 Location.UNKNOWN,
                 null,
-                0,
-                null);
+                0, null, getNodeId(nodeIndex), "");
     }
 
     private ShardStatus createShard(int shardId) {

@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.local.AddGroupCommand;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.core.admin.AdminCommand;
@@ -36,7 +37,7 @@ public final class GroupCommand {
         boolean allowsSharedZone;
     }
 
-    @Command(name = "add", description = "Create a group from three running storage nodes.")
+    @Command(name = "add", description = "Create a group from three running storage nodes, or one for each of their --members.")
     void addGroup(
             @Option(
                             names = "--nodes",
@@ -47,11 +48,11 @@ public final class GroupCommand {
                     List<String> nodeIds,
             @Mixin PlacementOptions placement,
             @Mixin AdminOptions admin) {
-        int groupId = admin.executeCommand(
+        List<Integer> groupIds = admin.executeCommand(
                         new AdminCommand.AddGroup(nodeIds, placement.allowsSharedHost, placement.allowsSharedZone),
                         AdminResult.GroupAdded.class)
-                .groupId();
-        admin.printResult(Output.createObject().put("group", groupId), "Added group " + groupId);
+                .listGroupIds();
+        admin.printResult(AddGroupCommand.createJson(groupIds), AddGroupCommand.describeGroups(groupIds));
     }
 
     @Command(name = "drain", description = "Move every shard away from a group and wait.")

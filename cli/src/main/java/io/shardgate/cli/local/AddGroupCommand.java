@@ -1,5 +1,6 @@
 package io.shardgate.cli.local;
 
+import java.util.stream.Collectors;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
@@ -46,7 +47,7 @@ public final class AddGroupCommand implements Callable<Integer> {
                 throw new CliException(
                         "the cluster in " + directory.getPath() + " is not initialized; run 'cluster up' first");
             }
-            int groupId;
+            List<Integer> groupIds;
             List<String> memberIds;
             try (Closeable _ = cluster.getDirectory().acquireLock()) {
                 LaunchConfiguration configuration =
@@ -54,19 +55,29 @@ public final class AddGroupCommand implements Callable<Integer> {
                 ClusterLayout layout = configuration.layout();
                 memberIds = ClusterLayout.listMemberIds(layout.countAllGroups() - 1);
                 startMembers(cluster, configuration, memberIds);
-                groupId = session.executeCommand(
+                groupIds = session.executeCommand(
                                 new AdminCommand.AddGroup(memberIds, true, true), AdminResult.GroupAdded.class)
-                        .groupId();
+                        .listGroupIds();
                 cluster.getDirectory()
                         .writeConfiguration(configuration.withLayout(
                                 layout.withAddedGroups(layout.addedGroups().count(), false), configuration.sizing()));
             }
-            waitUntilHealthy(session, groupId);
-            ObjectNode json = Output.createObject().put("group", groupId);
+            groupIds.forEach(groupId -> waitUntilHealthy(session, groupId));
+ ObjectNode json = createJson(groupIds);
             memberIds.forEach(json.putArray("nodes")::add);
-            output.printResult(json, "Added group " + groupId + " with " + String.join(", ", memberIds));
+            output.printResult(json, describeGroups(groupIds) + " with " + String.join(", ", memberIds));
         }
         return 0;
+    }
+
+    public static ObjectNode createJson(List<Integer> groupIds) {
+        ObjectNode json = Output.createObject().put("group", groupIds.getFirst());
+        groupIds.forEach(json.putArray("groups")::add);
+        return json;
+    }
+
+    public static String describeGroups(List<Integer> groupIds) {
+        return groupIds.stream().map(String::valueOf).collect(Collectors.joining(", ", groupIds.size() == 1 ? "Added group " : "Added groups ", ""));
     }
 
     /** The memory is divided anew. A running process keeps its share until its next start. */

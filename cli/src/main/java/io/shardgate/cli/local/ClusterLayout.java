@@ -1,5 +1,6 @@
 package io.shardgate.cli.local;
 
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.core.admin.PoolSpecification;
@@ -16,7 +17,8 @@ import java.util.stream.IntStream;
 /**
  * The processes and ports of a local cluster. No port changes when a group is added.
  *
- * @param placement absent in the file of a cluster that an earlier release created, like {@code pools} and {@code addedGroups}
+ * @param groupCount the sets of three storage processes. Each set hosts {@code membersPerProcess} groups
+ * @param placement absent in the file of a cluster that an earlier release created, like the later components
  */
 public record ClusterLayout(
         int groupCount,
@@ -25,7 +27,7 @@ public record ClusterLayout(
         int basePort,
         LocalPlacement placement,
         List<PoolSpecification> pools,
-        AddedGroups addedGroups) {
+        AddedGroups addedGroups, Integer membersPerProcess) {
     /** The groups of {@code cluster add-group}. {@code isLastPending} holds until the coordinator has confirmed the last one. */
     public record AddedGroups(int count, boolean isLastPending) {
         static final AddedGroups NONE = new AddedGroups(0, false);
@@ -38,6 +40,7 @@ public record ClusterLayout(
         placement = Objects.requireNonNullElse(placement, LocalPlacement.NONE);
         pools = Objects.requireNonNullElse(pools, List.of());
         addedGroups = Objects.requireNonNullElse(addedGroups, AddedGroups.NONE);
+        membersPerProcess = MembersOption.checkMemberCount(Objects.requireNonNullElse(membersPerProcess, 1));
         requireRange("--groups", groupCount, Slots.SLOT_COUNT);
         requireRange("--routers", routerCount, Ports.MAX_PORT);
         requireRange("--shards", shardCount, Slots.SLOT_COUNT);
@@ -45,8 +48,8 @@ public record ClusterLayout(
                 shardCount,
                 pools,
                 placement.regions().stream().limit(groupCount).toList());
-        int portCount = countPorts(groupCount + addedGroups.count(), routerCount)
-                + placement.spareCount() * Role.STORAGE.getPortCount();
+        int portCount = countPorts((groupCount + addedGroups.count()) * membersPerProcess, routerCount)
+                + placement.spareCount() * membersPerProcess * Role.STORAGE.getPortCount();
         if (basePort < 1 || basePort > Ports.MAX_PORT - portCount + 1) {
             throw new CliException("--base-port is %d, but the cluster needs %d consecutive ports between 1 and %d"
                     .formatted(basePort, portCount, Ports.MAX_PORT));
@@ -64,12 +67,12 @@ public record ClusterLayout(
             int basePort,
             LocalPlacement placement,
             List<PoolSpecification> pools) {
-        this(groupCount, routerCount, shardCount, basePort, placement, pools, AddedGroups.NONE);
+        this(groupCount, routerCount, shardCount, basePort, placement, pools, AddedGroups.NONE, 1);
     }
 
     ClusterLayout withAddedGroups(int count, boolean isLastPending) {
         return new ClusterLayout(
-                groupCount, routerCount, shardCount, basePort, placement, pools, new AddedGroups(count, isLastPending));
+                groupCount, routerCount, shardCount, basePort, placement, pools, new AddedGroups(count, isLastPending), membersPerProcess);
     }
 
     int countAllGroups() {
@@ -123,8 +126,8 @@ public record ClusterLayout(
     private void appendNode(List<LocalNode> nodes, String id, Role role, Location location) {
         int port = nodes.isEmpty()
                 ? basePort
-                : nodes.getLast().port() + nodes.getLast().role().getPortCount();
-        nodes.add(new LocalNode(id, role, port, location));
+                : nodes.getLast().port() + nodes.getLast().portCount();
+        nodes.add(new LocalNode(id, role, port, location, role.getPortCount() * (role == Role.STORAGE ? membersPerProcess : 1)));
     }
 
     /** The coordinator checks the same, but only after the layout was saved and can no longer change. */

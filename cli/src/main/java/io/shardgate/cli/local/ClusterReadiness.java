@@ -72,10 +72,10 @@ final class ClusterReadiness {
     }
 
     private boolean isComplete(ClusterStatus status) {
-        // A spare that has become a member, or a member that it has replaced, is still one of the storage processes.
+        // A spare that has become a member, or a member that it has replaced, is still one of the storage nodes.
         return status.groups().stream().allMatch(GroupStatus::isHealthy)
                 && status.nodes().size()
-                        >= configuration.layout().listAddresses(Role.STORAGE).size();
+                        >= configuration.layout().listAddresses(Role.STORAGE).size() * configuration.layout().membersPerProcess();
     }
 
     private void waitForResolution(Supplier<Optional<String>> problemFinder) {

@@ -1,5 +1,6 @@
 package io.shardgate.cli.local;
 
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Units;
@@ -27,7 +28,7 @@ record ClusterRequest(
         boolean isRestored,
         boolean isIncompleteAllowed,
         Map<String, String> settings,
-        @Nullable List<PoolSpecification> pools) {
+        @Nullable List<PoolSpecification> pools, @Nullable Integer membersPerProcess) {
     static final String MEMORY_OPTION = "--memory";
     static final String RESTORED_OPTION = "--restored";
     static final int DEFAULT_GROUP_COUNT = 2;
@@ -47,6 +48,7 @@ record ClusterRequest(
         }
         ClusterLayout layout = saved.layout();
         requireUnchanged("--groups", groupCount, layout.groupCount());
+        requireUnchanged(MembersOption.NAME, membersPerProcess, layout.membersPerProcess());
         requireUnchanged("--routers", routerCount, layout.routerCount());
         requireUnchanged("--shards", shardCount, layout.shardCount());
         requireUnchanged("--pool", pools, layout.pools());
@@ -64,7 +66,7 @@ record ClusterRequest(
                     basePort,
                     layout.placement(),
                     layout.pools(),
-                    layout.addedGroups());
+                    layout.addedGroups(), layout.membersPerProcess());
         }
         if (isRunning) {
             settings.forEach((name, value) -> {
@@ -82,13 +84,14 @@ record ClusterRequest(
 
     private ClusterLayout createLayout() {
         int groups = Objects.requireNonNullElse(groupCount, DEFAULT_GROUP_COUNT);
+        int members = MembersOption.checkMemberCount(Objects.requireNonNullElse(membersPerProcess, 1));
         return new ClusterLayout(
                 groups,
                 Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
-                Objects.requireNonNullElse(shardCount, Math.min(groups * DEFAULT_SHARDS_PER_GROUP, Slots.SLOT_COUNT)),
+                Objects.requireNonNullElse(shardCount, Math.min(groups * members * DEFAULT_SHARDS_PER_GROUP, Slots.SLOT_COUNT)),
                 Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
                 placement.createPlacement(),
-                Objects.requireNonNullElse(pools, List.of()));
+                Objects.requireNonNullElse(pools, List.of()), ClusterLayout.AddedGroups.NONE, members);
     }
 
     private static LaunchConfiguration createConfiguration(

@@ -44,7 +44,7 @@ public record ClusterSizing(
         int storageCount = layout.countAllGroups() * ClusterLayout.MEMBER_COUNT
                 + layout.placement().spareCount();
         int processCount = ClusterLayout.COORDINATOR_COUNT + storageCount + layout.routerCount();
-        int storageShareCount = storageCount * SHARES_PER_STORAGE_NODE;
+        int storageShareCount = storageCount * countStorageShares(layout.membersPerProcess());
         int shareCount = storageShareCount + layout.routerCount();
         long fixedBytes = ClusterLayout.COORDINATOR_COUNT * COORDINATOR_BYTES;
         long minimumBytes = fixedBytes + shareCount * ResourceOptions.MIN_MEMORY_BYTES;
@@ -76,19 +76,24 @@ public record ClusterSizing(
         // The serial collector copies the requests that wait for a failover, which pauses those of all groups.
         long reducedShareBytes = (sharedBytes - layout.routerCount() * LOW_PAUSE_MEMORY_BYTES) / storageShareCount;
         boolean areRoutersEnlarged = shareBytes < LOW_PAUSE_MEMORY_BYTES
-                && SHARES_PER_STORAGE_NODE * reducedShareBytes >= LOW_PAUSE_MEMORY_BYTES;
+                && countStorageShares(layout.membersPerProcess()) * reducedShareBytes >= LOW_PAUSE_MEMORY_BYTES;
         return new ClusterSizing(
                 areRoutersEnlarged ? reducedShareBytes : shareBytes,
                 areRoutersEnlarged ? LOW_PAUSE_MEMORY_BYTES : null,
-                Math.clamp(machine.coreCount() / storageCount, 1, 8),
+                Math.clamp(machine.coreCount() / storageCount, 1, 8 * layout.membersPerProcess()),
                 Math.clamp(machine.coreCount() / 4 / layout.routerCount(), 1, 8),
                 processCount > OVERSUBSCRIBED_PROCESSES_PER_CORE * machine.coreCount());
     }
 
-    ProcessResources getResources(Role role) {
+    /** A further member shares the JVM, so it adds only one share. */
+    private static int countStorageShares(int membersPerProcess) {
+        return SHARES_PER_STORAGE_NODE + membersPerProcess - 1;
+    }
+
+    ProcessResources getResources(Role role, int membersPerProcess) {
         return switch (role) {
             case COORDINATOR -> new ProcessResources(COORDINATOR_BYTES, 2, true);
-            case STORAGE -> new ProcessResources(SHARES_PER_STORAGE_NODE * shareBytes, storageCoreCount, true);
+            case STORAGE -> new ProcessResources(countStorageShares(membersPerProcess) * shareBytes, storageCoreCount, true, membersPerProcess);
             case ROUTER -> new ProcessResources(requireNonNullElse(routerBytes, shareBytes), routerCoreCount, true);
         };
     }

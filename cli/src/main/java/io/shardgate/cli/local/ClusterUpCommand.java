@@ -1,5 +1,6 @@
 package io.shardgate.cli.local;
 
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.CommonServerOptions;
 import io.shardgate.cli.process.CoordinatorOptions;
 import io.shardgate.cli.process.PoolConverter;
@@ -55,6 +56,12 @@ public final class ClusterUpCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Storage groups of three nodes. Default: " + ClusterRequest.DEFAULT_GROUP_COUNT + ".")
     private @Nullable Integer groupCount;
+
+    @Option(
+            names = MembersOption.NAME,
+            paramLabel = "N",
+            description = "Members in each storage process, which multiplies the groups. Default: 1.")
+    private @Nullable Integer membersPerProcess;
 
     @Option(
             names = "--routers",
@@ -153,7 +160,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
         ProcessSettings process =
                 commonOptions.createSettings("local", address, address, List.of(address), resources, Location.UNKNOWN);
         coordinatorOptions.createPlacementSettings();
-        storageOptions.createSettings(process, directory.getPath(), commonOptions);
+        storageOptions.createSettings(process, directory.getPath(), commonOptions, 1);
         routerOptions.createSettings(process, resources, commonOptions);
     }
 
@@ -169,8 +176,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
                     adoptsCoordinators,
                     isRestored,
                     incompleteBackup.isAllowed(),
-                    collectSettings(),
-                    pools));
+                    collectSettings(), pools, membersPerProcess));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();
             return configuration.layout();
         } catch (IOException | RuntimeException failure) {
@@ -224,7 +230,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
                 Coordinators: %s
                 Status page:  %s%s""".formatted(
                         cluster.getDirectory().getRoot(),
-                        layout.countAllGroups(),
+                        layout.countAllGroups() * layout.membersPerProcess(),
                         layout.shardCount()
                                 + layout.pools().stream()
                                         .mapToInt(PoolSpecification::shardCount)

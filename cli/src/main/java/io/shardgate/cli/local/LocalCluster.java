@@ -1,5 +1,6 @@
 package io.shardgate.cli.local;
 
+import io.shardgate.core.topology.MemberIds;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
@@ -141,7 +142,7 @@ public final class LocalCluster {
 
     /** Sends SIGKILL, and returns once the process has exited. */
     public void killNode(String nodeId) {
-        ProcessHandle process = findRunningProcesses().get(nodeId);
+        ProcessHandle process = findRunningProcesses().get(MemberIds.guessProcessId(nodeId));
         if (process == null) {
             throw new CliException(nodeId + " is not running");
         }
@@ -151,9 +152,10 @@ public final class LocalCluster {
         }
     }
 
+    /** Returns the process that has {@code nodeId}, or hosts that member. */
     public LocalNode getNode(String nodeId) {
         return listNodes().stream()
-                .filter(candidate -> candidate.id().equals(nodeId))
+                .filter(candidate -> candidate.id().equals(MemberIds.guessProcessId(nodeId)))
                 .findFirst()
                 .orElseThrow(() -> new CliException("the cluster has no node '" + nodeId + "'; see cluster.json"));
     }
@@ -163,7 +165,7 @@ public final class LocalCluster {
         LocalNode node = getNode(nodeId);
         try (Closeable _ = directory.acquireLock()) {
             Map<String, ProcessHandle> running = findRunningProcesses();
-            ProcessHandle existing = running.get(nodeId);
+            ProcessHandle existing = running.get(node.id());
             if (existing != null) {
                 throw new CliException(nodeId + " is already running with pid " + existing.pid());
             }
@@ -280,7 +282,7 @@ public final class LocalCluster {
     static void requireFreePorts(List<LocalNode> nodes) {
         Deadline deadline = new Deadline(PORT_RELEASE_TIMEOUT);
         for (LocalNode node : nodes) {
-            for (int offset = 0; offset < node.role().getPortCount(); offset++) {
+            for (int offset = 0; offset < node.portCount(); offset++) {
                 int port = node.port() + offset;
                 if (!deadline.waitUntil(() -> Ports.isFree(port))) {
                     throw new CliException(

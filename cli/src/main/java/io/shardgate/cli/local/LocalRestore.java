@@ -1,5 +1,6 @@
 package io.shardgate.cli.local;
 
+import io.shardgate.core.topology.MemberIds;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.server.restore.BackupInspector;
@@ -41,7 +42,7 @@ final class LocalRestore {
         DirectoryRestore restore = DirectoryRestore.verifyBackup(
                 manifest,
                 manifest.storageNodes().stream()
-                        .map(copy -> root.resolve(copy.member().nodeId()))
+                        .map(copy -> root.resolve(MemberIds.guessProcessId(copy.member().nodeId()))).distinct()
                         .toList(),
                 isUnfinished() ? List.of() : DirectoryRestore.listCoordinatorDifferences(manifest, root),
                 isIncompleteAllowed);

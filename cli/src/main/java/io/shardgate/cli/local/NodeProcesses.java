@@ -1,5 +1,6 @@
 package io.shardgate.cli.local;
 
+import io.shardgate.cli.process.MembersOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.cli.process.JvmOptions;
@@ -64,7 +65,7 @@ final class NodeProcesses {
 
     Process startProcess(LocalNode node, LaunchConfiguration configuration, List<String> settingArguments)
             throws IOException {
-        ProcessResources resources = configuration.sizing().getResources(node.role());
+        ProcessResources resources = configuration.sizing().getResources(node.role(), configuration.layout().membersPerProcess());
         List<String> command = new ArrayList<>(List.of(
                 findDetachProgram(),
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -90,6 +91,9 @@ final class NodeProcesses {
                 "--log-file=" + directory.getLogFile(node));
         if (node.role() != Role.ROUTER) {
             command.add("--data-dir=" + directory.getDataDirectory(node));
+        }
+        if (resources.memberCount() > 1) {
+            command.add(MembersOption.NAME + "=" + resources.memberCount());
         }
         if (node.location().hasZone()) {
             command.add("--zone=" + node.location().zone());

@@ -1,5 +1,6 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.server.StorageProcessSettings;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 
@@ -27,8 +28,9 @@ public final class JvmOptions {
 
     public static List<String> listServerOptions(Role role, ProcessResources resources) {
         long heapLimitBytes = resources.getHeapLimitBytes(role);
+        long extraHeapBytes = StorageProcessSettings.computeExtraHeapBytes(resources.memberCount());
         List<String> options = new ArrayList<>(List.of(
-                "-Xmx" + formatMebibytes(heapLimitBytes),
+                "-Xmx" + formatMebibytes(heapLimitBytes + extraHeapBytes),
                 "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
                 "-XX:+ExitOnOutOfMemoryError",
                 // Otherwise reflection uses method handles, and a codec's first uses generate a class for each
@@ -40,7 +42,7 @@ public final class JvmOptions {
         }
         if (role == Role.STORAGE) {
             // The record cache is in direct buffers, whose default limit is that of the heap.
-            options.add("-XX:MaxDirectMemorySize=" + formatMebibytes(heapLimitBytes + resources.memoryBytes()));
+            options.add("-XX:MaxDirectMemorySize=" + formatMebibytes(heapLimitBytes + extraHeapBytes + resources.memoryBytes()));
         }
         List<String> extraOptions = Stream.of(EXTRA_OPTIONS_VARIABLE, "SHARDGATE_" + role + "_JVM_OPTIONS")
                 .flatMap(variable -> readOptions(variable).stream())
@@ -58,6 +60,10 @@ public final class JvmOptions {
             Collections.addAll(options, "-Xms" + formatMebibytes(heapLimitBytes), "-XX:+AlwaysPreTouch");
         } else {
             options.add("-Xms" + formatMebibytes(2 * SMALL_HEAP_BYTES));
+        }
+        if (resources.usesLowPauseCollector() && extraHeapBytes > 0) {
+            // The collector then takes the extra heap only where it would otherwise stall.
+            options.add("-XX:SoftMaxHeapSize=" + formatMebibytes(heapLimitBytes));
         }
         if (resources.usesLowPauseCollector()) {
             // Compiles branches that have not run yet, so that a first move or a new role does not return to the

@@ -11,17 +11,22 @@ import io.shardgate.server.StorageProcessSettings;
  * The memory and cores of one server process, from which its JVM options, caches and threads derive.
  *
  * @param isMemoryReserved no other process needs this memory, so the heap may be committed at startup
+ * @param memberCount the members of a storage process; 1 for the other roles
  */
-public record ProcessResources(long memoryBytes, int coreCount, boolean isMemoryReserved) {
+public record ProcessResources(long memoryBytes, int coreCount, boolean isMemoryReserved, int memberCount) {
     /** A concurrent collector needs free heap, and its idle threads are too costly for hundreds of processes. */
     public static final long LOW_PAUSE_MEMORY_BYTES = 768 * MEBIBYTE;
     /** Enough for a request and a reply of the maximum size. A small process commits it only on demand. */
     private static final long MIN_HEAP_LIMIT_BYTES = 320 * MEBIBYTE;
 
+    public ProcessResources(long memoryBytes, int coreCount, boolean isMemoryReserved) {
+        this(memoryBytes, coreCount, isMemoryReserved, 1);
+    }
+
     /** Returns a share that is safe when several processes run on {@code machine} without {@code --memory}. */
-    static long getDefaultMemoryBytes(Role role, Machine machine) {
-        long limitBytes = role == Role.STORAGE ? 4 * GIBIBYTE : GIBIBYTE;
-        return Math.clamp(machine.totalMemoryBytes() / 8, 256 * MEBIBYTE, limitBytes);
+    static long getDefaultMemoryBytes(Role role, Machine machine, int memberCount) {
+        long limitBytes = role == Role.STORAGE ? 4 * GIBIBYTE * memberCount : GIBIBYTE;
+        return Math.clamp(machine.totalMemoryBytes() / 8, Math.max(256 * MEBIBYTE, memberCount * ResourceOptions.MIN_MEMORY_BYTES), limitBytes);
     }
 
     /** Throws if the largest requests could make the process exceed the memory of {@code machine}, whose kernel would then kill it. */

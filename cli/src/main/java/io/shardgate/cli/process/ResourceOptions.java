@@ -16,20 +16,20 @@ public final class ResourceOptions {
             paramLabel = "SIZE",
             converter = Units.SizeConverter.class,
             description = "Memory reserved for this process; it sizes the heap and caches. Default: 1/8 of the machine,"
-                    + " at most 4GiB for a storage node and 1GiB otherwise.")
+                    + " at most 4GiB for each member of a storage node, and 1GiB otherwise.")
     private @Nullable Long memoryBytes;
 
     @Option(
             names = "--cores",
             paramLabel = "N",
-            description = "Cores that size the thread pools. Default: those of the machine, at most 8.")
+            description = "Cores that size the thread pools. Default: those of the machine, at most 8 for each member.")
     private @Nullable Integer coreCount;
 
-    public ProcessResources resolveResources(Role role) {
-        return resolveResources(role, Machine.detectMachine());
+    public ProcessResources resolveResources(Role role, int memberCount) {
+        return resolveResources(role, memberCount, Machine.detectMachine());
     }
 
-    ProcessResources resolveResources(Role role, Machine machine) {
+    ProcessResources resolveResources(Role role, int memberCount, Machine machine) {
         if (memoryBytes != null && memoryBytes < MIN_MEMORY_BYTES) {
             throw new CliException("--memory is %s, but must be at least %s"
                     .formatted(
@@ -47,10 +47,10 @@ public final class ResourceOptions {
             throw new CliException("--cores is " + coreCount + ", but must be at least 1");
         }
         return new ProcessResources(
-                memoryBytes != null ? memoryBytes : ProcessResources.getDefaultMemoryBytes(role, machine),
+                memoryBytes != null ? memoryBytes : ProcessResources.getDefaultMemoryBytes(role, machine, memberCount),
                 coreCount != null
                         ? coreCount
-                        : Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_CORE_COUNT),
-                memoryBytes != null);
+                        : Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_CORE_COUNT * memberCount),
+ memoryBytes != null, memberCount);
     }
 }

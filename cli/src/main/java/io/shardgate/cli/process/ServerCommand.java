@@ -86,10 +86,14 @@ public abstract class ServerCommand implements Runnable {
 
     abstract @Nullable Path findDataDirectory();
 
+    int getMemberCount() {
+ return 1;
+}
+
     @Override
     public final void run() {
         Logging.configureServerLog(logFile, commonOptions.logLevel);
-        ProcessResources resources = resourceOptions.resolveResources(role);
+        ProcessResources resources = resourceOptions.resolveResources(role, getMemberCount());
         ProcessResources.checkPeakFits(role, Machine.detectMachine());
         NativeLibraryDirectory.selectDirectory(findDataDirectory());
         ProcessSettings settings = commonOptions.createSettings(
@@ -164,7 +168,7 @@ public abstract class ServerCommand implements Runnable {
         }
     }
 
-    @Command(name = "storage", description = "Run a storage node in the foreground. It uses 3 consecutive ports.")
+    @Command(name = "storage", description = "Run a storage node in the foreground. It uses 3 consecutive ports for each member.")
     public static final class StorageCommand extends ServerCommand {
         @Mixin
         private DataDirectoryOption dataDirectory;
@@ -172,8 +176,16 @@ public abstract class ServerCommand implements Runnable {
         @Mixin
         private StorageOptions options;
 
+        @Mixin
+        private MembersOption members;
+
         StorageCommand() {
             super(Role.STORAGE);
+        }
+
+        @Override
+        int getMemberCount() {
+            return members.getMemberCount();
         }
 
         @Override
@@ -184,7 +196,7 @@ public abstract class ServerCommand implements Runnable {
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
             dataDirectory.recordCoordinators(settings, null);
-            return StorageProcess.startProcess(options.createSettings(settings, dataDirectory.path, commonOptions));
+            return StorageProcess.startProcess(options.createSettings(settings, dataDirectory.path, commonOptions, resources.memberCount()));
         }
     }
 

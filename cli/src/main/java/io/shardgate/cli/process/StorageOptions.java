@@ -37,13 +37,13 @@ public final class StorageOptions {
     Duration thirdCopyInterval = Duration.ZERO;
 
     public StorageProcessSettings createSettings(
-            ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions) {
+            ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions, int memberCount) {
         return new StorageProcessSettings(
                 process,
                 dataDirectory,
                 requestIdRetention,
                 commonOptions.isFaultInjectionEnabled,
                 new ScrubSettings(scrubInterval.toMillis(), scrubBytesPerSecond),
-                thirdCopyInterval);
+                thirdCopyInterval, memberCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.metadata.CoordinatorNamesRecord;
 import io.shardgate.coordinator.metadata.CoordinatorNamesRecord.CoordinatorName;
 import io.shardgate.coordinator.metadata.MetadataStore;
@@ -20,6 +21,7 @@ public final class CoordinatorRegistry {
     private static final int MAX_NAME_COUNT = 32;
 
     private final MetadataStore store;
+    private final CoordinatorMesh mesh;
     private final MetadataWriter writer;
     private final Supplier<List<ElectionCandidate>> candidates;
     private final List<CoordinatorName> names;
@@ -28,7 +30,8 @@ public final class CoordinatorRegistry {
             MetadataStore store,
             MetadataWriter writer,
             Supplier<List<ElectionCandidate>> candidates,
-            List<CoordinatorName> storedNames) {
+            List<CoordinatorName> storedNames, CoordinatorMesh mesh) {
+this.mesh = mesh;
         this.store = store;
         this.writer = writer;
         this.candidates = candidates;
@@ -48,10 +51,10 @@ public final class CoordinatorRegistry {
     List<ProcessStatus> listCoordinators() {
         Map<String, ProcessStatus> statuses = new TreeMap<>();
         for (String address : store.listCoordinatorAddresses()) {
-            statuses.put(getNodeId(address), new ProcessStatus(getNodeId(address), false, address));
+            statuses.put(getNodeId(address), new ProcessStatus(getNodeId(address), false, address, ""));
         }
         for (ElectionCandidate candidate : candidates.get()) {
-            statuses.put(candidate.nodeId(), new ProcessStatus(candidate.nodeId(), true, candidate.address()));
+            statuses.put(candidate.nodeId(), new ProcessStatus(candidate.nodeId(), true, candidate.address(), mesh.getVersion(candidate.nodeId())));
         }
         return List.copyOf(statuses.values());
     }

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.admin;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.coordinator.membership.GroupSupervisors;
@@ -91,10 +93,16 @@ public final class MaintenanceCommands {
 
     AdminResult checkStop(long requestId, CheckStop command) throws AdminCommandException {
         String nodeId = command.nodeId();
-        Group group = state.findGroupOf(nodeId);
-        if (group != null) {
-            if (!stopCheck.confirmStop(requestId, group, nodeId)) {
-                return new Pending("the other members of groupId=" + group.id
+        Map<String, Group> groupsByMemberId = findMembersOfProcess(nodeId);
+        if (!groupsByMemberId.isEmpty()) {
+            List<Integer> unconfirmedIds = new ArrayList<>();
+            for (Map.Entry<String, Group> member : groupsByMemberId.entrySet()) {
+                if (!stopCheck.confirmStop(requestId, member.getValue(), member.getKey())) {
+                    unconfirmedIds.add(member.getValue().id);
+                }
+            }
+            if (!unconfirmedIds.isEmpty()) {
+                return new Pending("the other members of groupId=" + unconfirmedIds.getFirst()
                         + " have not synced a new log entry and heard each other yet");
             }
         } else if (coordinatorStopCheck.listRunningIds().contains(nodeId)) {
@@ -105,6 +113,18 @@ public final class MaintenanceCommands {
             throw new AdminCommandException("nodeId=" + nodeId + " is not a storage node or a running coordinator");
         }
         return new Done("It is safe to stop " + nodeId);
+    }
+
+    /** Returns the members that stop together with {@code nodeId}, with their groups. */
+    private Map<String, Group> findMembersOfProcess(String nodeId) {
+        Map<String, Group> groupsByMemberId = new LinkedHashMap<>();
+        String processId = state.hosts.getProcessId(nodeId);
+        for (Group group : state.getGroups().values()) {
+            group.listMemberIds().stream()
+                    .filter(memberId -> state.hosts.getProcessId(memberId).equals(processId))
+                    .forEach(memberId -> groupsByMemberId.put(memberId, group));
+        }
+        return groupsByMemberId;
     }
 
     AdminResult setLag(long requestId, SetLag command) throws AdminCommandException {

@@ -194,8 +194,7 @@ public final class StatusBuilder {
                                 0,
                                 member.getLocation(),
                                 null,
-                                0,
-                                null));
+                                0, null, state.hosts.getProcessId(member.nodeId()), ""));
             }
         }
         return List.copyOf(statuses.values());
@@ -223,7 +222,7 @@ public final class StatusBuilder {
                 node.toMember().getLocation(),
                 node.isRunning() ? node.getStoreHealth().rebuild() : null,
                 node.lag.getLagMillis(),
-                heartbeat.capacity());
+                heartbeat.capacity(), node.getProcess().processId(), node.getProcess().version());
     }
 
     private static Role getRole(Group group, String nodeId) {

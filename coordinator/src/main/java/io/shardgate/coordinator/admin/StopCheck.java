@@ -23,6 +23,8 @@ public final class StopCheck {
     /** A request that has not been repeated for this long was abandoned. */
     private static final long PROBE_RETENTION_MILLIS = 5_000;
 
+    private record ProbeId(long requestId, int groupId) {}
+
     private static final class Probe {
         final long term;
         final long index;
@@ -43,7 +45,7 @@ public final class StopCheck {
     private final CoordinatorContext context;
     private final CertificateRegistry certificates;
     private final ReachabilityMonitor reachability;
-    private final Map<Long, Probe> probesByRequestId = new HashMap<>();
+    private final Map<ProbeId, Probe> probesById = new HashMap<>();
 
     public StopCheck(CoordinatorContext context, CertificateRegistry certificates, ReachabilityMonitor reachability) {
         this.context = context;
@@ -57,13 +59,14 @@ public final class StopCheck {
         String prefix = "stopping " + nodeId + " would leave groupId=" + group.id;
         checkMembers(prefix, group, nodeId, others);
         Node primary = requireNonNull(group.findServingPrimary());
-        probesByRequestId
+        ProbeId probeId = new ProbeId(requestId, group.id);
+        probesById
                 .values()
                 .removeIf(probe -> context.getMillis() - probe.polledAtMillis > PROBE_RETENTION_MILLIS);
-        Probe probe = probesByRequestId.get(requestId);
+        Probe probe = probesById.get(probeId);
         if (probe == null || probe.term != group.getAllocatedTerm()) {
             probe = startProbe(group, primary, others);
-            probesByRequestId.put(requestId, probe);
+            probesById.put(probeId, probe);
         }
         probe.polledAtMillis = context.getMillis();
         if (Boolean.FALSE.equals(probe.doRoutersReachSuccessor)) {
@@ -106,7 +109,7 @@ public final class StopCheck {
             throw new AdminCommandException(prefix + " without two connected members: " + linkProblems.getFirst());
         }
         for (Node node : others) {
-            if (certificates.hasExpired(node.getId(), context.getWallClockMillis())) {
+            if (certificates.hasExpired(node.getProcess().processId(), context.getWallClockMillis())) {
                 throw new AdminCommandException(
                         prefix + " with a member whose TLS certificate has expired; first renew that of " + node.getId()
                                 + " and restart it");

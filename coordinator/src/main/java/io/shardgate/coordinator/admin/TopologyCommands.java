@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.admin;
 
+import java.util.Optional;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.DirectoryAdvice;
@@ -79,28 +81,56 @@ public final class TopologyCommands {
         if (nodeIds.size() != 3 || new TreeSet<>(nodeIds).size() != 3) {
             throw new AdminCommandException("a group needs three different node IDs, but nodeIds=" + nodeIds);
         }
+        Set<Integer> groupIds = new TreeSet<>();
+        List<List<String>> newGroups = List.of();
+        ProcessGroups processes = ProcessGroups.findProcesses(state, nodeIds);
+        if (processes != null) {
+            Optional<String> silentId = processes.findSilentMember();
+            if (silentId.isPresent()) {
+                return awaitHeartbeat(silentId.get());
+            }
+            groupIds.addAll(processes.listExistingGroupIds());
+            newGroups = processes.listNewGroups();
+        }
         Group existing = state.findGroupOf(nodeIds.getFirst());
         if (existing != null && existing.listMemberIds().containsAll(nodeIds)) {
-            return new GroupAdded(existing.id);
+            groupIds.add(existing.id);
+        } else if (groupIds.isEmpty() && newGroups.isEmpty()) {
+            newGroups = List.of(nodeIds);
         }
-        List<Member> members = new ArrayList<>();
-        for (String nodeId : nodeIds) {
-            Member member = findUnusedNode(nodeId);
-            if (member == null) {
-                return awaitHeartbeat(nodeId);
+        List<List<Member>> memberLists = new ArrayList<>();
+        for (List<String> memberIds : newGroups) {
+            List<Member> members = new ArrayList<>();
+            for (String nodeId : memberIds) {
+                Member member = findUnusedNode(nodeId);
+                if (member == null) {
+                    return awaitHeartbeat(nodeId);
+                }
+                members.add(member);
             }
-            members.add(member);
+            PlacementPolicy.requireSeparation(state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
+            memberLists.add(members);
         }
-        PlacementPolicy.requireSeparation(state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
+        if (!memberLists.isEmpty()) {
+            groupIds.addAll(createGroups(nodeIds, memberLists));
+        }
+        List<Integer> sortedIds = List.copyOf(groupIds);
+        return new GroupAdded(sortedIds.getFirst(), sortedIds.subList(1, sortedIds.size()));
+    }
+
+    /** The groups of one command share the shards that have waited for a first group. */
+    private List<Integer> createGroups(List<String> nodeIds, List<List<Member>> memberLists) throws AdminCommandException {
         if (state.isInitialized() && !state.getRecord().hasPlacedShards()) {
-            PoolPlacement.requireNodeDescriptors(
-                    state, nodeIds, state.getShards().size());
+            PoolPlacement.requireNodeDescriptors(state, nodeIds, state.getShards().size());
         }
-        Membership membership = new Membership(
-                1, PlacementPolicy.sortByPrimaryCount(members, state.getGroups().values()), context.createRandomId());
-        Group group = state.addGroup(GroupRecord.createInitial(state.getNextGroupId(), membership));
+        List<Integer> groupIds = new ArrayList<>();
+        for (List<Member> members : memberLists) {
+            Membership membership = new Membership(
+                    1, PlacementPolicy.sortByPrimaryCount(state.hosts, members, state.getGroups().values()), context.createRandomId());
+            groupIds.add(state.addGroup(GroupRecord.createInitial(state.getNextGroupId(), membership)).id);
+        }
         placeShards();
-        return new GroupAdded(group.id);
+        return groupIds;
     }
 
     AdminResult removeGroup(RemoveGroup command) throws AdminCommandException {
@@ -241,6 +271,11 @@ public final class TopologyCommands {
     }
 
     private void createCluster(InitCluster command) throws AdminCommandException {
+        for (Group group : state.getGroups().values()) {
+            for (Node node : group.listNodes(_ -> true)) {
+                requireFormatLevel(node);
+            }
+        }
         long clusterId = ClusterIds.createClusterId(
                 command.shardCount(), !command.pools().isEmpty(), context.createRandomId());
         List<PoolDefinition> pools = new ArrayList<>();
@@ -322,8 +357,18 @@ public final class TopologyCommands {
                     + node.getHeartbeat().clusterId() + " and groupId="
                     + node.getHeartbeat().groupId() + "; "
                     + DirectoryAdvice.createAdvice(state, node));
+        } else if (state.isInitialized()) {
+            requireFormatLevel(node);
         }
         return node.toMember();
+    }
+
+    /** Release 0.4.0 would run only the first member of a data directory, so the others wait until no rollback is possible. */
+    private void requireFormatLevel(Node node) throws AdminCommandException {
+        if (node.isFurtherMember() && context.writer.getFormatLevel() < FormatLevels.SHARED_PROCESSES) {
+            throw new AdminCommandException("nodeId=" + node.getId() + " is not the first member of its process, which needs formatLevel="
+                    + FormatLevels.SHARED_PROCESSES + "; upgrade every process, and run 'cluster upgrade'");
+        }
     }
 
     private static Pending awaitHeartbeat(String nodeId) {

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -30,7 +31,16 @@ public final class DirectoryAdvice {
         return Objects.requireNonNullElse(
                 findAdviceToKeep(state, node),
                 "live groups own every shard in it, so empty the directory to use the node again"
-                        + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files"));
+                        + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files")) + describeDirectory(node);
+    }
+
+    private static String describeDirectory(Node node) {
+        ProcessDescription process = node.getProcess();
+        int memberIndex = process.listNodeIds().indexOf(node.getId());
+        return process.memberCount() == 1
+                ? ""
+                : ". This concerns only '" + (memberIndex == 0 ? "live" : "members/" + memberIndex) + "' in the --data-dir of "
+                        + process.processId() + ", whose other members need the rest";
     }
 
     static boolean isRedundant(ClusterState state, Node node) {

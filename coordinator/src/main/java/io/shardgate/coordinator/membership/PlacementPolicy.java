@@ -1,5 +1,9 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.ClusterState;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.NodeHosts;
@@ -14,6 +18,8 @@ import java.util.Optional;
 /** Decides which nodes may form a group. Commands, spares and members that change their address all follow it. */
 public final class PlacementPolicy {
     enum FailureDomain {
+        /** No option accepts it, because such a group would lose two copies in each restart. */
+        PROCESS(""),
         HOST("--allow-shared-host"),
         ZONE("--allow-shared-zone");
 
@@ -34,7 +40,9 @@ public final class PlacementPolicy {
             NodeHosts hosts, List<Member> members, boolean allowsSharedHost, boolean allowsSharedZone)
             throws AdminCommandException {
         for (Conflict conflict : listConflicts(hosts, members)) {
-            if (!(conflict.domain() == FailureDomain.HOST ? allowsSharedHost : allowsSharedZone)) {
+            if (conflict.domain() == FailureDomain.PROCESS) {
+                throw new AdminCommandException(conflict.description());
+            } else if (!(conflict.domain() == FailureDomain.HOST ? allowsSharedHost : allowsSharedZone)) {
                 throw new AdminCommandException(
                         conflict.description() + "; pass " + conflict.domain().overrideOption + " to accept that");
             }
@@ -54,7 +62,8 @@ public final class PlacementPolicy {
         if (!region.isEmpty() && !region.equals(spare.getLocation().region())) {
             return Optional.of(spare.nodeId() + " is not in region=" + region);
         }
-        return findAddedConflict(group, oldMember, spare, FailureDomain.HOST)
+        return findAddedConflict(group, oldMember, spare, FailureDomain.PROCESS)
+.or(() -> findAddedConflict(group, oldMember, spare, FailureDomain.HOST))
                 .or(() -> findAddedConflict(group, oldMember, spare, FailureDomain.ZONE));
     }
 
@@ -64,6 +73,18 @@ public final class PlacementPolicy {
                         (Member spare) -> listConflicts(group.hosts, substituteMember(group, oldMember.nodeId(), spare))
                                 .size())
                 .thenComparing(spare -> !spare.getLocation().equals(oldMember.getLocation()));
+    }
+
+    /** Counts the other groups that have the processes which {@code group} would have with {@code spare}. Moves between them copy nothing. */
+    public static long countGroupsInSameProcesses(ClusterState state, Group group, Member oldMember, Node spare) {
+        Set<String> processIds = listProcessIds(group.hosts, substituteMember(group, oldMember.nodeId(), spare.toMember()));
+        return state.listGroupsOfProcess(spare).stream()
+                .filter(other -> listProcessIds(group.hosts, other.getMembership().members()).equals(processIds))
+                .count();
+    }
+
+    public static Set<String> listProcessIds(NodeHosts hosts, List<Member> members) {
+        return members.stream().map(member -> hosts.getProcessId(member.nodeId())).collect(Collectors.toSet());
     }
 
     /**
@@ -88,11 +109,15 @@ public final class PlacementPolicy {
                         .findFirst();
     }
 
-    /** The first member of a new group becomes its primary, so the zone with the fewest primaries comes first. */
-    public static List<Member> sortByPrimaryCount(List<Member> members, Collection<Group> groups) {
+    /** The first member of a new group becomes its primary, so the machine, and then the zone, with the fewest primaries comes first. */
+    public static List<Member> sortByPrimaryCount(NodeHosts hosts, List<Member> members, Collection<Group> groups) {
+        List<Member> primaries = groups.stream().map(PlacementPolicy::getPrimaryMember).toList();
+        Comparator<Member> byMachine = Comparator.comparingLong(member -> primaries.stream()
+                .filter(primary -> hosts.getMachineName(primary).equals(hosts.getMachineName(member)))
+                .count());
         return members.stream()
-                .sorted(Comparator.comparingLong(member -> groups.stream()
-                        .filter(group -> getPrimaryMember(group).getLocation().isInSameZone(member.getLocation()))
+                .sorted(byMachine.thenComparingLong(member -> primaries.stream()
+                        .filter(primary -> primary.getLocation().isInSameZone(member.getLocation()))
                         .count()))
                 .toList();
     }
@@ -135,6 +160,10 @@ public final class PlacementPolicy {
     }
 
     private static void addConflicts(NodeHosts hosts, Member first, Member second, List<Conflict> conflicts) {
+        String processId = hosts.getProcessId(first.nodeId());
+        if (processId.equals(hosts.getProcessId(second.nodeId()))) {
+            conflicts.add(new Conflict(FailureDomain.PROCESS, describeSharing(first, second, "process=" + processId)));
+        }
         String host = hosts.findHostName(first);
         if (host != null && host.equals(hosts.findHostName(second))) {
             conflicts.add(new Conflict(FailureDomain.HOST, describeSharing(first, second, "host=" + host)));

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.placement;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -19,7 +21,7 @@ final class MemberOutages {
     /** A primary excludes an unreachable follower well within this time. */
     private static final long EXCLUSION_TIMEOUT_MILLIS = 10_000;
 
-    private static final int MIN_MASS_OUTAGE_MEMBER_COUNT = 3;
+    private static final int MIN_MASS_OUTAGE_PROCESS_COUNT = 3;
     private static final int MASS_OUTAGE_PERCENT = 10;
 
     /**
@@ -70,7 +72,7 @@ final class MemberOutages {
                 .toList();
     }
 
-    /** Returns an empty string unless so many members are down that they probably have one cause, and will return. */
+    /** Returns an empty string unless so many processes are down that they probably have one cause, and will return. */
     String getMassOutageReason() {
         return massOutageReason;
     }
@@ -88,28 +90,31 @@ final class MemberOutages {
         return node != null && node.isVerified() && !group.isExcluded(nodeId);
     }
 
+    /** Counts processes, because the failure of one takes all of its members, and is no mass outage. */
     private String detectMassOutage() {
-        Map<Location, Integer> memberCounts = new HashMap<>();
-        Map<Location, Integer> downCounts = new LinkedHashMap<>();
+        Map<Location, Set<String>> processIdsByZone = new HashMap<>();
+        Map<Location, Set<String>> downIdsByZone = new LinkedHashMap<>();
         for (Group group : state.getGroups().values()) {
             for (Member member : group.getMembership().members()) {
-                memberCounts.merge(member.getLocation(), 1, Integer::sum);
+                String processId = state.hosts.getProcessId(member.nodeId());
+                processIdsByZone.computeIfAbsent(member.getLocation(), _ -> new HashSet<>()).add(processId);
                 if (isDown(member.nodeId())) {
-                    downCounts.merge(member.getLocation(), 1, Integer::sum);
+                    downIdsByZone.computeIfAbsent(member.getLocation(), _ -> new HashSet<>()).add(processId);
                 }
             }
         }
-        for (Map.Entry<Location, Integer> zone : downCounts.entrySet()) {
-            int memberCount = memberCounts.getOrDefault(zone.getKey(), 0);
-            if (zone.getKey().hasZone() && zone.getValue() >= 2 && 2 * zone.getValue() > memberCount) {
-                return zone.getValue() + " of the " + memberCount + " members in zone="
-                        + zone.getKey().formatName() + " are down";
+        int totalCount = processIdsByZone.values().stream().mapToInt(Set::size).sum();
+        String noun = totalCount == 3 * state.getGroups().size() ? " members" : " storage processes";
+        for (Map.Entry<Location, Set<String>> zone : downIdsByZone.entrySet()) {
+            int downCount = zone.getValue().size();
+            int processCount = processIdsByZone.getOrDefault(zone.getKey(), Set.of()).size();
+            if (zone.getKey().hasZone() && downCount >= 2 && 2 * downCount > processCount) {
+                return downCount + " of the " + processCount + noun + " in zone=" + zone.getKey().formatName() + " are down";
             }
         }
-        int downCount = downCounts.values().stream().mapToInt(Integer::intValue).sum();
-        int memberCount = 3 * state.getGroups().size();
-        return downCount >= MIN_MASS_OUTAGE_MEMBER_COUNT && 100 * downCount > MASS_OUTAGE_PERCENT * memberCount
-                ? downCount + " of the cluster's " + memberCount + " members are down"
+        int downCount = downIdsByZone.values().stream().mapToInt(Set::size).sum();
+        return downCount >= MIN_MASS_OUTAGE_PROCESS_COUNT && 100 * downCount > MASS_OUTAGE_PERCENT * totalCount
+                ? downCount + " of the cluster's " + totalCount + noun + " are down"
                 : "";
     }
 }

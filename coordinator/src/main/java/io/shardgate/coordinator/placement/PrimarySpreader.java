@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.placement;
 
+import java.util.function.Function;
 import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.membership.GroupSupervisors;
 import io.shardgate.coordinator.membership.PlacementPolicy;
@@ -23,8 +24,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Switches primaries over, one at a time, from zones with many to zones with few. Each switchover needs a difference of two,
- * so it reduces the imbalance and none undoes another; see journal/zones-and-spares.md.
+ * Switches primaries over, one at a time, from machines and zones with many to those with few. Each switchover needs a
+ * difference of two, and one between zones must not unbalance the machines, so none undoes another; see journal/zones-and-spares.md.
  */
 final class PrimarySpreader {
     /** The interval between switchovers in the cluster is this fraction of {@code spreadAfterMillis}. */
@@ -40,14 +41,20 @@ final class PrimarySpreader {
         int backoffFactor = 1;
     }
 
-    private static final class Zone {
+    /** A zone or a machine. */
+    private static final class Domain {
         int primaryCount;
-        /** The primaries that an operator has switched into the zone. */
+        /** The primaries that an operator has switched into the domain. */
         int pinnedCount;
-        /** The primaries that an operator has switched out of the zone. */
+        /** The primaries that an operator has switched out of the domain. */
         int vacatedCount;
-        /** Describes an unfit member, whose fault may be that of the whole zone. */
+        /** Describes an unfit member, whose fault may be that of the whole domain. */
         String unfitReason = "";
+
+        /** The imbalance must not be the operator's work, or other groups would refill a domain that is being vacated. */
+        int countExcessOver(Domain target) {
+            return (primaryCount - pinnedCount) - (target.primaryCount + target.vacatedCount);
+        }
     }
 
     private record Candidate(Group group, Member target, int countDifference, String reason) {}
@@ -58,8 +65,9 @@ final class PrimarySpreader {
     private final Consumer<String> actionLog;
     private final long spreadAfterMillis;
     private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
-    private final Map<Location, Zone> zones =
+    private final Map<Location, Domain> zones =
             new TreeMap<>(Comparator.comparing(Location::region).thenComparing(Location::zone));
+    private final Map<String, Domain> machinesByName = new HashMap<>();
     private long switchedAtMillis = CoordinatorContext.NEVER;
     private String waitReason = "";
 
@@ -84,16 +92,17 @@ final class PrimarySpreader {
 
     void spreadPrimaries(long elapsedMillis) {
         zones.clear();
+machinesByName.clear();
         waitReason = "";
         state.getGroups().values().forEach(state.primaryPins::removeEndedPin);
-        List<Group> groups = state.getGroups().values().stream()
-                .filter(group -> group.getMembership().members().stream()
-                        .allMatch(member -> member.getLocation().hasZone()))
-                .toList();
+        List<Group> groups = List.copyOf(state.getGroups().values());
         historiesByGroupId.keySet().retainAll(state.getGroups().keySet());
         for (Group group : groups) {
             updateHistory(group, elapsedMillis);
-            addToZones(group);
+            addToDomains(group, this::getMachine, "on that machine");
+            if (hasZones(group)) {
+                addToDomains(group, this::getZone, "in that zone");
+            }
         }
         for (Candidate candidate : listCandidates(groups)) {
             String problem = findProblem(candidate);
@@ -122,24 +131,27 @@ final class PrimarySpreader {
         }
     }
 
-    private void addToZones(Group group) {
-        Zone primaryZone = getZone(PlacementPolicy.getPrimaryMember(group));
-        primaryZone.primaryCount++;
+    private static boolean hasZones(Group group) {
+        return group.getMembership().members().stream().allMatch(member -> member.getLocation().hasZone());
+    }
+
+    private void addToDomains(Group group, Function<Member, Domain> domainFinder, String relation) {
+        Domain primaryDomain = domainFinder.apply(PlacementPolicy.getPrimaryMember(group));
+        primaryDomain.primaryCount++;
         PrimaryPinRecord pin = state.primaryPins.findPin(group);
         if (pin != null) {
-            primaryZone.pinnedCount++;
-            getZone(pin.formerPrimary()).vacatedCount++;
+            primaryDomain.pinnedCount++;
+            domainFinder.apply(pin.formerPrimary()).vacatedCount++;
         }
         for (Member member : group.getMembership().members()) {
-            Zone zone = getZone(member);
             String reason = state.unfitNodes.findReason(member.nodeId());
             if (reason != null) {
-                zone.unfitReason = member.nodeId() + " in that zone is unfit: " + reason;
+                domainFinder.apply(member).unfitReason = member.nodeId() + " " + relation + " is unfit: " + reason;
             }
         }
     }
 
-    /** Returns the useful switchovers, the one between the most unequal zones first. */
+    /** Returns the useful switchovers, the one between the most unequal domains first. */
     private List<Candidate> listCandidates(List<Group> groups) {
         List<Candidate> candidates = new ArrayList<>();
         for (Group group : groups) {
@@ -153,20 +165,22 @@ final class PrimarySpreader {
 
     private void addIfUseful(Group group, Member target, List<Candidate> candidates) {
         Member primary = PlacementPolicy.getPrimaryMember(group);
-        Zone sourceZone = getZone(primary);
-        Zone targetZone = getZone(target);
-        // The imbalance must not be the operator's work, or other groups would refill a zone that is being vacated.
-        int countDifference = (sourceZone.primaryCount - sourceZone.pinnedCount)
-                - (targetZone.primaryCount + targetZone.vacatedCount);
+        Domain sourceMachine = getMachine(primary);
+        Domain targetMachine = getMachine(target);
+        int machineDifference = sourceMachine.countExcessOver(targetMachine);
+        int countDifference = hasZones(group) ? getZone(primary).countExcessOver(getZone(target)) : 0;
         // A primary without a follower in its region needs a round trip to another region for each commit.
         long regionDifference = countMembersInRegion(group, target) - countMembersInRegion(group, primary);
-        if (regionDifference > 0) {
-            candidates.add(
-                    new Candidate(group, target, countDifference, primary.nodeId() + " has no follower in its region"));
-        } else if (regionDifference == 0 && countDifference >= 2) {
-            String reason = "zone=" + primary.getLocation().formatName() + " has " + sourceZone.primaryCount
-                    + " primaries and zone=" + target.getLocation().formatName() + " has " + targetZone.primaryCount;
+        if (regionDifference > 0 && hasZones(group)) {
+            candidates.add(new Candidate(group, target, countDifference, primary.nodeId() + " has no follower in its region"));
+        } else if (regionDifference == 0 && countDifference >= 2 && (sourceMachine.equals(targetMachine) || sourceMachine.primaryCount > targetMachine.primaryCount)) {
+            String reason = "zone=" + primary.getLocation().formatName() + " has " + getZone(primary).primaryCount
+                    + " primaries and zone=" + target.getLocation().formatName() + " has " + getZone(target).primaryCount;
             candidates.add(new Candidate(group, target, countDifference, reason));
+        } else if (regionDifference == 0 && machineDifference >= 2) {
+            String reason = state.hosts.getMachineName(primary) + " has " + sourceMachine.primaryCount + " primaries and "
+                    + state.hosts.getMachineName(target) + " has " + targetMachine.primaryCount;
+            candidates.add(new Candidate(group, target, machineDifference, reason));
         }
     }
 
@@ -183,7 +197,7 @@ final class PrimarySpreader {
         } else if (context.getMillis() - switchedAtMillis < getIntervalMillis()) {
             return "another switchover began less than " + getIntervalMillis() + " ms ago";
         }
-        return getZone(candidate.target()).unfitReason;
+        return (hasZones(group) ? getZone(candidate.target()) : getMachine(candidate.target())).unfitReason;
     }
 
     /** The counts must include the result of one switchover before the next one is chosen. */
@@ -214,7 +228,11 @@ final class PrimarySpreader {
         return historiesByGroupId.computeIfAbsent(group.id, _ -> new GroupHistory());
     }
 
-    private Zone getZone(Member member) {
-        return zones.computeIfAbsent(member.getLocation(), _ -> new Zone());
+    private Domain getMachine(Member member) {
+        return machinesByName.computeIfAbsent(state.hosts.getMachineName(member), _ -> new Domain());
+    }
+
+    private Domain getZone(Member member) {
+        return zones.computeIfAbsent(member.getLocation(), _ -> new Domain());
     }
 }

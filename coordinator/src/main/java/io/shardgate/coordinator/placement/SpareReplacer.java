@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.placement;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.coordinator.membership.PlacementPolicy;
 import io.shardgate.coordinator.placement.MemberOutages.Outage;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -63,7 +64,7 @@ final class SpareReplacer {
     }
 
     List<Node> listSpares() {
-        return listNodesWithoutGroup(state::isSpare);
+        return listNodesWithoutGroup(node -> state.isSpare(node) && (!node.isFurtherMember() || context.writer.getFormatLevel() >= FormatLevels.SHARED_PROCESSES));
     }
 
     List<String> listWaitReasons() {
@@ -111,11 +112,10 @@ final class SpareReplacer {
         int maxRebuildCount = Math.max(MIN_REBUILD_LIMIT, 3 * state.getGroups().size() * MAX_REBUILD_PERCENT / 100);
         Optional<Node> best = spares.stream()
                 .filter(spare -> findSpareProblem(outage, spare).isEmpty())
-                .min(Comparator.comparing(
-                        Node::toMember,
-                        PlacementPolicy.createSpareOrder(outage.group(), outage.member())
-                                .thenComparingInt(copies::getCopyCount)
-                                .thenComparing(Member::nodeId)));
+                .min(Comparator.comparing(Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member()))
+                        .thenComparingLong(spare -> -PlacementPolicy.countGroupsInSameProcesses(state, outage.group(), outage.member(), spare))
+                        .thenComparingInt(spare -> copies.getCopyCount(spare.toMember()))
+                        .thenComparing(Node::getId));
         String downtime = "it has been down for "
                 + Math.max(outage.downMillis(), StoredDowntimes.getStoredMillis(outage)) / 1_000 + " s";
         if (spares.isEmpty()) {

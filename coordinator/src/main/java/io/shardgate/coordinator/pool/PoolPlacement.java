@@ -52,12 +52,15 @@ public final class PoolPlacement {
     public static void requireDescriptors(ClusterState state, List<PoolDefinition> pools, int otherShardCount)
             throws AdminCommandException {
         for (Group group : state.getGroups().values()) {
-            int shardCount = otherShardCount
-                    + pools.stream()
-                            .mapToInt(pool -> pool.listInitialShardIds(group.id).size())
-                            .sum();
-            if (shardCount > 0) {
-                requireNodeDescriptors(state, group.listMemberIds(), shardCount);
+            for (Node node : group.listNodes(_ -> true)) {
+                int shardCount = 0;
+                for (Group hostedGroup : state.listGroupsOfProcess(node)) {
+                    shardCount += otherShardCount
+                        + pools.stream().mapToInt(pool -> pool.listInitialShardIds(hostedGroup.id).size()).sum();
+                }
+                if (shardCount > 0) {
+                    requireNodeDescriptors(state, List.of(node.getId()), shardCount);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.relay;
 
+import io.shardgate.core.runtime.Release;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.coordinator.metadata.MetadataStore;
@@ -23,7 +24,7 @@ public final class CoordinatorMesh {
     /** Lower, so that a fault which separates all coordinators at once makes none of them a successor. */
     private static final int MAX_SILENT_TICK_COUNT_OF_SUCCESSOR = 2;
 
-    private record ReceivedPing(long tick, List<String> heardNodeIds) {}
+    private record ReceivedPing(long tick, List<String> heardNodeIds, String version) {}
 
     private final Environment environment;
     private final MetadataStore store;
@@ -53,7 +54,7 @@ public final class CoordinatorMesh {
         CoordinatorPing ping = new CoordinatorPing(
                 environment.getNodeId(),
                 isElected.getAsBoolean() && reachability != Reachability.UNREACHABLE,
-                List.copyOf(pingsByNodeId.keySet()));
+                List.copyOf(pingsByNodeId.keySet()), Release.VERSION);
         listPeers().stream().filter(Peer::isWritable).forEach(peer -> peer.sendMessage(ping));
         environment.scheduleTask(TICK_INTERVAL_NANOS, this::runTicks);
     }
@@ -61,9 +62,18 @@ public final class CoordinatorMesh {
     public void recordPing(CoordinatorPing ping) {
         // The own address may be listed under an alias.
         if (!ping.nodeId().equals(environment.getNodeId())) {
-            pingsByNodeId.put(ping.nodeId(), new ReceivedPing(tickCount, ping.heardNodeIds()));
+            pingsByNodeId.put(ping.nodeId(), new ReceivedPing(tickCount, ping.heardNodeIds(), ping.version()));
             reachableLeaderTick = ping.isReachableLeader() ? tickCount : reachableLeaderTick;
         }
+    }
+
+    /** Returns an empty string if the coordinator has not reported its release recently. */
+    public String getVersion(String nodeId) {
+        if (nodeId.equals(environment.getNodeId())) {
+            return Release.VERSION;
+        }
+        ReceivedPing received = pingsByNodeId.get(nodeId);
+        return received == null ? "" : received.version();
     }
 
     /** Returns whether one of the two coordinators is known to hear the other. */

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.core.topology.RebuildProgress;
 import static io.shardgate.core.runtime.ByteSizes.formatSize;
 
 import io.shardgate.core.topology.MoveProgress.Phase;
@@ -23,6 +24,9 @@ public final class CapacityCheck {
     private static final long BYTES_PER_TABLE_FILE = 8 << 20;
     private static final int MAX_RESERVED_DESCRIPTOR_COUNT = 4096;
 
+    /** Keeps a move from leaving its target about to refuse writes. */
+    private static final double MOVE_MARGIN_FACTOR = 1.5;
+
     /** Volumes that fill together reach their limits within this time of each other. */
     private static final long LOW_SPACE_SWITCHOVER_DELAY_MILLIS = 2_000;
 
@@ -31,6 +35,10 @@ public final class CapacityCheck {
 
         Demand addShard(long sizeBytes) {
             return new Demand(byteCount + sizeBytes, shardCount + 1);
+        }
+
+        Demand addDemand(Demand other) {
+            return new Demand(byteCount + other.byteCount, shardCount + other.shardCount);
         }
 
         long countDescriptors() {
@@ -73,9 +81,9 @@ public final class CapacityCheck {
                 == 2;
     }
 
-    /** Counts the moves that are running into {@code target}. */
+    /** Counts the moves and rebuilds that are running into the processes of {@code target}. */
     public static String findMoveShortage(ClusterState state, Shard shard, Group target) {
-        return findShortage(target, sumIncomingMoves(state, target).addShard(shard.getSizeBytes()));
+        return findShortage(state, target, sumIncomingMoves(state, target).addShard(shard.getSizeBytes()), group -> sumIncomingMoves(state, group));
     }
 
     /** Checks the descriptors of both children, each of which opens every table file of {@code shard} again. */
@@ -85,7 +93,7 @@ public final class CapacityCheck {
         return group == null
                 ? ""
                 : findFirstShortage(
-                        group, node -> findDescriptorShortage(node, sumIncomingMoves(state, group), children));
+                        group, node -> findDescriptorShortage(node, sumIncomingMoves(state, group).addDemand(sumOtherMembers(state, node, other -> sumIncomingMoves(state, other))), children));
     }
 
     /** Checks that all shards of {@code source} that are not moving fit into the other groups together. */
@@ -110,7 +118,7 @@ public final class CapacityCheck {
             List<Group> targets = targetFinder.apply(shard);
             for (Group target : targets) {
                 Demand demand = demands.getOrDefault(target, Demand.NONE).addShard(shard.getSizeBytes());
-                String targetShortage = findShortage(target, demand);
+                String targetShortage = findShortage(state, target, demand, group -> demands.getOrDefault(group, Demand.NONE));
                 // The last target takes what fits nowhere, so that the result names the whole excess.
                 if (targetShortage.isEmpty() || target.id == targets.getLast().id) {
                     demands.put(target, demand);
@@ -137,10 +145,35 @@ public final class CapacityCheck {
 
     /** Checks that the empty {@code node} can hold the shards of {@code group}, even if its space is low afterwards. */
     public static String findRebuildShortage(ClusterState state, Group group, Node node) {
+        return findShortage(node, sumShards(state, group).addDemand(sumOtherMembers(state, node, other -> sumIncomingMoves(state, other))), 0.25);
+    }
+
+    private static Demand sumShards(ClusterState state, Group group) {
         long sizeBytes = group.getShardIds().stream()
                 .mapToLong(shardId -> state.getShard(shardId).getSizeBytes())
                 .sum();
-        return findShortage(node, new Demand(sizeBytes, group.getShardIds().size()), 0.25);
+        return new Demand(sizeBytes, group.getShardIds().size());
+    }
+
+    /** Returns what the other members of {@code node}'s process will add to its volume: their rebuilds, and their groups' demands. */
+    private static Demand sumOtherMembers(ClusterState state, Node node, Function<Group, Demand> demandFinder) {
+        Demand demand = Demand.NONE;
+        for (String nodeId : node.getProcess().listNodeIds()) {
+            Group group = state.findGroupOf(nodeId);
+            Node member = state.getNodes().get(nodeId);
+            if (group != null && member != null && !nodeId.equals(node.getId())) {
+                demand = demand.addDemand(demandFinder.apply(group)).addDemand(sumRebuild(state, group, member));
+            }
+        }
+        return demand;
+    }
+
+    private static Demand sumRebuild(ClusterState state, Group group, Node member) {
+        RebuildProgress rebuild = member.getStoreHealth().rebuild();
+        if (rebuild != null) {
+            return new Demand(Math.max(0, rebuild.totalBytes() - rebuild.copiedBytes()), rebuild.remainingShardCount());
+        }
+        return member.getHeartbeat().isBlank() ? sumShards(state, group) : Demand.NONE;
     }
 
     /** Checks that {@code node} has the descriptors for {@code shardCount} new, empty shards. */
@@ -153,7 +186,7 @@ public final class CapacityCheck {
         return target.listNodes(node -> getSpaceLevel(node) != SpaceLevel.NORMAL)
                         .isEmpty()
                 ? ""
-                : findShortage(target, Demand.NONE);
+                : findFirstShortage(target, node -> findShortage(node, Demand.NONE, MOVE_MARGIN_FACTOR));
     }
 
     /** Checks that a running move may continue to write into {@code target}. */
@@ -218,9 +251,8 @@ public final class CapacityCheck {
         return demand;
     }
 
-    private static String findShortage(Group target, Demand demand) {
-        // The margin keeps a move from leaving its target about to refuse writes.
-        return findFirstShortage(target, node -> findShortage(node, demand, 1.5));
+    private static String findShortage(ClusterState state, Group target, Demand demand, Function<Group, Demand> otherDemandFinder) {
+        return findFirstShortage(target, node -> findShortage(node, demand.addDemand(sumOtherMembers(state, node, otherDemandFinder)), MOVE_MARGIN_FACTOR));
     }
 
     private static String findFirstShortage(Group target, Function<Node, String> shortageFinder) {

@@ -200,6 +200,11 @@ public final class ClusterState {
         return findGroupOf(node.getId()) == null && node.getHeartbeat().clusterId() == 0;
     }
 
+    /** Returns the groups that have a member in the process of {@code node}, and so use its volume and its descriptors. */
+    public List<Group> listGroupsOfProcess(Node node) {
+        return node.getProcess().listNodeIds().stream().flatMap(nodeId -> Stream.ofNullable(findGroupOf(nodeId))).distinct().toList();
+    }
+
     public @Nullable Group findGroupOf(String nodeId) {
         return groupsByNodeId.get(nodeId);
     }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The storage process that holds a node ID, as its latest heartbeat describes it. */
+/** The member of a storage process that holds a node ID, as its latest heartbeat describes it. */
 public final class Node {
     /** 500 ms above the heartbeat interval of an idle node. No failover depends on this timeout alone. */
     public static final long SILENCE_TIMEOUT_MILLIS = 800;
@@ -121,6 +122,16 @@ public final class Node {
 
     public String getId() {
         return heartbeat.nodeId();
+    }
+
+    public ProcessDescription getProcess() {
+        ProcessDescription process = heartbeat.process();
+        return process == null ? new ProcessDescription(getId(), 1, "") : process;
+    }
+
+    /** Returns whether the node is not the first member of its process. */
+    public boolean isFurtherMember() {
+        return !getProcess().processId().equals(getId());
     }
 
     public Member toMember() {

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.core.topology.MemberIds;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
 import java.util.Locale;
@@ -7,7 +8,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A node's host is the {@code --host} of its last heartbeat, or else the host of its address. */
+/** Finds the host and the process of a node. Its host is the {@code --host} of its last heartbeat, or else the host of its address. */
 public final class NodeHosts {
     private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|\\[?::1]?");
 
@@ -15,6 +16,18 @@ public final class NodeHosts {
 
     NodeHosts(Map<String, Node> nodes) {
         this.nodes = nodes;
+    }
+
+    /** Uses the form of {@code nodeId} if the node has sent no heartbeat to this coordinator. */
+    public String getProcessId(String nodeId) {
+        Node node = nodes.get(nodeId);
+        return node == null ? MemberIds.guessProcessId(nodeId) : node.getProcess().processId();
+    }
+
+    /** Returns the name of the host, or else of the process, whose cores {@code member} uses. */
+    public String getMachineName(Member member) {
+        String hostName = findHostName(member);
+        return hostName == null ? "process=" + getProcessId(member.nodeId()) : "host=" + hostName;
     }
 
     /** Returns null for a loopback address without {@code --host}, because the nodes of a local cluster stand for separate hosts. */

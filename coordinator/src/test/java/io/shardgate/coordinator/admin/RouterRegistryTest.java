@@ -23,14 +23,14 @@ class RouterRegistryTest {
         sendHeartbeat("running", false);
         assertThat(registry.listRouters())
                 .containsExactly(
-                        new ProcessStatus("killed", false, ""),
-                        new ProcessStatus("running", true, ""),
-                        new ProcessStatus("stopped", false, ""));
+                        new ProcessStatus("killed", false, "", "0.5.0"),
+                        new ProcessStatus("running", true, "", "0.5.0"),
+                        new ProcessStatus("stopped", false, "", "0.5.0"));
         assertThat(registry.listProblems()).containsExactly("router killed is down; its last heartbeat was 3540 s ago");
 
         nowNanos = MINUTES.toNanos(60);
         sendHeartbeat("running", false);
-        assertThat(registry.listRouters()).containsExactly(new ProcessStatus("running", true, ""));
+        assertThat(registry.listRouters()).containsExactly(new ProcessStatus("running", true, "", "0.5.0"));
         assertThat(registry.listProblems()).isEmpty();
     }
 
@@ -49,7 +49,7 @@ class RouterRegistryTest {
 
     @Test
     void listsTheProblemOfARouterUntilItEnds() {
-        registry.handleHeartbeat(new RecordingPeer(), new RouterHeartbeat("a", false, "its users file is invalid"));
+        registry.handleHeartbeat(new RecordingPeer(), new RouterHeartbeat("a", false, "its users file is invalid", "0.5.0"));
         assertThat(registry.listProblems()).containsExactly("router a: its users file is invalid");
 
         sendHeartbeat("a", false);
@@ -58,7 +58,7 @@ class RouterRegistryTest {
 
     private Peer sendHeartbeat(String routerId, boolean isStopping) {
         Peer connection = new RecordingPeer();
-        registry.handleHeartbeat(connection, new RouterHeartbeat(routerId, isStopping, ""));
+        registry.handleHeartbeat(connection, new RouterHeartbeat(routerId, isStopping, "", "0.5.0"));
         return connection;
     }
 }

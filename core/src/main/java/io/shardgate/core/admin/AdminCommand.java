@@ -39,7 +39,8 @@ public sealed interface AdminCommand {
     /**
      * Creates a group and returns {@link AdminResult.GroupAdded}; group IDs count from 0. It is pending until the three
      * nodes have sent a heartbeat. A group gets its first primary, preferably the first node, once the cluster is
-     * initialized. Members may share a loopback host without {@code allowsSharedHost}.
+     * initialized. Members may share a loopback host without {@code allowsSharedHost}. If {@code nodeIds} name three
+     * processes, each three of their unused members form a group.
      */
     @Tag(3)
     record AddGroup(

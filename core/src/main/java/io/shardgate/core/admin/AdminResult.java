@@ -1,5 +1,6 @@
 package io.shardgate.core.admin;
 
+import java.util.stream.Stream;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.topology.TransactionPart;
@@ -21,8 +22,17 @@ public sealed interface AdminResult {
     @Tag(4)
     record Done(@Tag(1) String summary) implements AdminResult {}
 
+    /** {@code furtherGroupIds} are the other groups of the same three processes. */
     @Tag(5)
-    record GroupAdded(@Tag(1) int groupId) implements AdminResult {}
+    record GroupAdded(@Tag(1) int groupId, @Tag(2) List<Integer> furtherGroupIds) implements AdminResult {
+        public GroupAdded(int groupId) {
+            this(groupId, List.of());
+        }
+
+        public List<Integer> listGroupIds() {
+            return Stream.concat(Stream.of(groupId), furtherGroupIds.stream()).toList();
+        }
+    }
 
     @Tag(6)
     record Status(@Tag(1) ClusterStatus status) implements AdminResult {}

@@ -70,6 +70,8 @@ public record ClusterStatus(
      * @param problem why the node was refused; otherwise empty
      * @param maxFormatLevel the newest level that the node's release supports, or 0 if it has sent no heartbeat
      * @param rebuild absent unless the node is running and lacks a store
+     * @param processId the node ID of the first member of the node's process; empty from release 0.4.0
+     * @param version the release; empty if that is unknown
      */
     public record NodeStatus(
             @Tag(1) String nodeId,
@@ -89,7 +91,7 @@ public record ClusterStatus(
             @Tag(60) Location location,
             @Tag(90) @Nullable RebuildProgress rebuild,
             @Tag(80) long lagMillis,
-            @Tag(100) @Nullable NodeCapacity capacity) {}
+            @Tag(100) @Nullable NodeCapacity capacity, @Tag(1000) String processId, @Tag(1001) String version) {}
 
     /** Why a term was allocated, such as the reason of a failover or switchover. */
     public record TermChange(

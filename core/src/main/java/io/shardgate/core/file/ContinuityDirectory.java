@@ -106,7 +106,6 @@ public record ContinuityDirectory(Path path) {
         return new IOException("--continuity-directory " + path + " is unusable: " + reason, cause);
     }
 
-    /** Omits the caller's own file, because closing any descriptor of a file releases the process's lock on it. */
     private List<Path> listOtherFiles(String ownName) throws IOException {
         return DurableFiles.listDirectory(path).stream()
                 .filter(file -> file.toString().endsWith(FILE_SUFFIX) && !file.endsWith(ownName))

@@ -1,5 +1,7 @@
 package io.shardgate.core.file;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -35,19 +37,30 @@ public final class ContinuityFile implements AutoCloseable {
     private static final int COPY_BYTES = 1_024;
     private static final int MAPPED_BYTES = 2 * COPY_BYTES;
 
+    /**
+     * Closing any descriptor of a file releases the process's lock on it, so a file that one member of the process has open is
+     * never opened again. Guarded by the class's monitor.
+     */
+    private static final Map<Path, ContinuityFile> OPEN_FILES = new HashMap<>();
+
     private final Path path;
+    private final Path dataDirectory;
     private final FileChannel channel;
     private final Arena arena = Arena.ofShared();
     private final MemorySegment mapping;
 
-    private ContinuityFile(Path path, FileChannel channel) throws IOException {
+    private ContinuityFile(Path path, Path dataDirectory, FileChannel channel) throws IOException {
+this.dataDirectory = dataDirectory;
         this.path = path;
         this.channel = channel;
         this.mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, MAPPED_BYTES, arena);
     }
 
     /** Creates the file if it is absent, and locks it until {@link #close} or the end of the process. */
-    static ContinuityFile openFile(Path path, Path dataDirectory) throws IOException {
+    static synchronized ContinuityFile openFile(Path path, Path dataDirectory) throws IOException {
+        if (OPEN_FILES.containsKey(path.toAbsolutePath())) {
+            throw new IOException("continuity record=" + path + " is in use by another node in this process");
+        }
         FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
         try {
             if (channel.tryLock() == null) {
@@ -60,7 +73,9 @@ public final class ContinuityFile implements AutoCloseable {
             DurableFiles.writeFully(channel, bytes.clear().put(MAPPED_BYTES, pathBytes), 0);
             channel.truncate(bytes.capacity()).force(true);
             DurableFiles.syncDirectory(requireNonNull(path.getParent()));
-            return new ContinuityFile(path, channel);
+            ContinuityFile file = new ContinuityFile(path, dataDirectory, channel);
+            OPEN_FILES.put(path.toAbsolutePath(), file);
+            return file;
         } catch (IOException | RuntimeException e) {
             channel.close();
             throw e;
@@ -68,7 +83,11 @@ public final class ContinuityFile implements AutoCloseable {
     }
 
     /** Returns the data directory of the file at {@code path}, or null if that part is damaged or the file has been deleted. */
-    static @Nullable Path readDataDirectory(Path path) throws IOException {
+    static synchronized @Nullable Path readDataDirectory(Path path) throws IOException {
+        ContinuityFile openFile = OPEN_FILES.get(path.toAbsolutePath());
+        if (openFile != null) {
+            return openFile.dataDirectory;
+        }
         try {
             byte[] bytes = Files.readAllBytes(path);
             int offset = Math.min(MAPPED_BYTES, bytes.length);
@@ -79,7 +98,10 @@ public final class ContinuityFile implements AutoCloseable {
     }
 
     /** Returns whether the file at {@code path} exists, and no process has it open. */
-    static boolean isClosed(Path path) throws IOException {
+    static synchronized boolean isClosed(Path path) throws IOException {
+        if (OPEN_FILES.containsKey(path.toAbsolutePath())) {
+            return false;
+        }
         try (FileChannel channel = FileChannel.open(path, WRITE, NOFOLLOW_LINKS)) {
             return channel.tryLock() != null;
         } catch (NoSuchFileException | OverlappingFileLockException e) {
@@ -88,8 +110,9 @@ public final class ContinuityFile implements AutoCloseable {
     }
 
     /** Like {@link #readContent()}, without the lock, so the file's process may still change the result. */
-    static byte @Nullable [] readContent(Path path) throws IOException {
-        return decodeCopies(MemorySegment.ofArray(Arrays.copyOf(Files.readAllBytes(path), MAPPED_BYTES)), path);
+    static synchronized byte @Nullable [] readContent(Path path) throws IOException {
+        ContinuityFile openFile = OPEN_FILES.get(path.toAbsolutePath());
+        return openFile != null ? openFile.readContent() : decodeCopies(MemorySegment.ofArray(Arrays.copyOf(Files.readAllBytes(path), MAPPED_BYTES)), path);
     }
 
     /** Returns null if nothing was written, or if both copies are damaged. */
@@ -128,8 +151,13 @@ public final class ContinuityFile implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() throws IOException {
-        arena.close();
-        channel.close();
+    public void close() throws IOException {
+        synchronized (ContinuityFile.class) {
+            OPEN_FILES.remove(path.toAbsolutePath(), this);
+            synchronized (this) {
+                arena.close();
+                channel.close();
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
@@ -60,6 +61,7 @@ public sealed interface ControlMessage extends Message {
      *     that record; otherwise 0
      * @param emptyDirectoryId identifies the data directory until its first join, which stores {@code diskId}; otherwise 0
      * @param peerSilenceMillis for each position of {@code membership}, the age of that member's last store report; empty from release 0.3.0
+     * @param process absent from release 0.4.0
      */
     @Tag(70)
     record Heartbeat(
@@ -107,7 +109,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(141) int commonFormatLevel,
             @Tag(700) long retainedContinuityId,
             @Tag(740) long emptyDirectoryId,
-            @Tag(805) List<Integer> peerSilenceMillis)
+            @Tag(805) List<Integer> peerSilenceMillis,
+ @Tag(1000) @Nullable ProcessDescription process)
             implements ControlMessage {}
 
     /**

@@ -43,15 +43,19 @@ public final class FileDeleter implements AutoCloseable {
 
     /** Resumes the deletion of the content of {@code trashDirectory}. */
     public FileDeleter(Path trashDirectory) throws IOException {
+        this(trashDirectory, new SpaceReserve(DurableFiles.createDirectories(requireNonNull(trashDirectory.toAbsolutePath().getParent()))));
+    }
+
+    /** Uses {@code reserve} instead of one beside {@code trashDirectory}. */
+    public FileDeleter(Path trashDirectory, SpaceReserve reserve) throws IOException {
         this.trashDirectory = DurableFiles.createDirectories(trashDirectory);
-        reserve =
-                new SpaceReserve(requireNonNull(trashDirectory.toAbsolutePath().getParent()));
+        this.reserve = reserve;
         if (!DurableFiles.listDirectory(trashDirectory).isEmpty()) {
             thread.requestRun();
         }
     }
 
-    /** Returns the reserve beside the trash directory, which frees space at once. */
+    /** Returns the reserve, which frees space at once. */
     public SpaceReserve getReserve() {
         return reserve;
     }

@@ -32,7 +32,7 @@ import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The cache, thread pools, limits and options that the RocksDB instances of a node share. */
+/** The cache, thread pools, limits and options that the RocksDB instances of a process share. */
 final class RocksResources implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksResources.class);
     private static final long MAX_MEMTABLE_BYTES = 64 << 20;
@@ -57,15 +57,19 @@ final class RocksResources implements AutoCloseable {
     private volatile Runnable errorListener = () -> {};
     private volatile long compactionLimitBytes = UNREACHABLE_BYTES;
 
-    /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 17 GB. */
     RocksResources(long memoryBytes, long volumeBytes) throws IOException {
+        this(memoryBytes, volumeBytes, 1);
+    }
+
+    /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 17 GB. */
+    RocksResources(long memoryBytes, long volumeBytes, int memberCount) throws IOException {
         NativeLibrary.loadLibrary();
         this.memoryBytes = memoryBytes;
         memtableBudgetBytes = Math.min(memoryBytes / 2, Math.max(volumeBytes / 48, 1 << 20));
         stepBytes = Math.max(volumeBytes / 128, 512 << 10);
-        int compactionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
-        Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW);
-        Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        Env.getDefault().setBackgroundThreads(Math.clamp(coreCount / 2, 1, 3 * memberCount), Priority.LOW);
+        Env.getDefault().setBackgroundThreads(Math.clamp(coreCount / 2, 1, memberCount), Priority.HIGH);
 
         // Index and filter blocks may take half of the cache before data blocks can evict them.
         Cache cache = registerReference(new LRUCache(memoryBytes, memoryBytes < 64 << 20 ? 1 : 4, false, 0.5));

@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import java.util.Optional;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
@@ -37,6 +38,7 @@ public final class StoreCatalog implements AutoCloseable {
 
     private final Path directory;
     private final FileDeleter deleter;
+    private final StoreEngine engine;
     private final FileVerifier verifier;
     private final DamageClassifier classifier;
     private final StoreContext context;
@@ -45,23 +47,18 @@ public final class StoreCatalog implements AutoCloseable {
     private final Map<Integer, Object> locksByStripe = new ConcurrentHashMap<>();
 
     /**
-     * A store without a write for {@code idleDelay} is flushed, and compacted if that frees enough space. Failing reads
-     * are damage of a store only if a file in {@code referenceDirectory} is readable.
+     * Failing reads are damage of a store only if a file in {@code referenceDirectory} is readable.
      */
     public record Settings(
             Path directory,
             Path temporaryDirectory,
             Path referenceDirectory,
-            long memoryBytes,
-            String nodeId,
-            String transferAddress,
-            Duration idleDelay) {}
+            String nodeId, String transferAddress) {}
 
-    /** The open stores together. {@code sizeBytes} includes {@code unflushedBytes}. */
-    public record Usage(int storeCount, long sizeBytes, long unflushedBytes, int backlog) {}
 
     /** Deletes the directories of incomplete and replaced stores. */
-    public StoreCatalog(Settings settings, FileDeleter deleter) throws IOException {
+    public StoreCatalog(Settings settings, FileDeleter deleter, StoreEngine engine) throws IOException {
+this.engine = engine;
         this.directory = DurableFiles.createDirectories(settings.directory());
         this.deleter = deleter;
         verifier = new FileVerifier(DirectIo.detectSupport(settings.temporaryDirectory()));
@@ -69,13 +66,12 @@ public final class StoreCatalog implements AutoCloseable {
         for (Path path : DurableFiles.listDirectory(directory)) {
             loadDirectory(path);
         }
-        RocksResources resources =
-                new RocksResources(settings.memoryBytes(), deleter.getReserve().getVolumeBytes());
+        RocksResources resources = engine.resources;
         context = new StoreContext(
                 resources,
                 new ValueCompressor(),
                 new RecordSplitter(),
-                new StoreMaintenance(openStoresById.values(), resources, deleter.getReserve(), settings.idleDelay()),
+                engine.maintenance,
                 new Checkpoints(settings, resources, deleter, verifier, classifier),
                 verifier,
                 classifier,
@@ -110,18 +106,6 @@ public final class StoreCatalog implements AutoCloseable {
         return List.copyOf(revisionsById.keySet());
     }
 
-    public Usage measureUsage() {
-        long sizeBytes = 0;
-        long unflushedBytes = 0;
-        int backlog = 0;
-        for (RocksShardStore store : openStoresById.values()) {
-            sizeBytes += store.getSizeBytes();
-            unflushedBytes += store.getSizes().getUnflushedBytes();
-            backlog = Math.max(backlog, store.getSizes().getBacklog());
-        }
-        return new Usage(openStoresById.size(), sizeBytes, unflushedBytes, backlog);
-    }
-
     /** Returns the file descriptors that the listed stores hold once they are open. */
     public long countRequiredDescriptors() {
         long descriptorCount = 0;
@@ -133,11 +117,6 @@ public final class StoreCatalog implements AutoCloseable {
             descriptorCount += EMPTY_STORE_DESCRIPTOR_COUNT + (tableNames == null ? 0 : tableNames.length);
         }
         return descriptorCount;
-    }
-
-    /** Limits compactions to the free space, and frees deleted rows promptly while that is low. */
-    public void adaptToSpace(VolumeSpace space) {
-        context.maintenance().adaptToSpace(space);
     }
 
     public ShardStore openStore(StoreId storeId) throws IOException {
@@ -184,8 +163,6 @@ public final class StoreCatalog implements AutoCloseable {
     @Override
     public void close() {
         new TreeMap<>(openStoresById).values().forEach(RocksShardStore::closeStore);
-        context.maintenance().close();
-        context.resources().close();
         context.compressor().close();
     }
 
@@ -250,7 +227,8 @@ public final class StoreCatalog implements AutoCloseable {
     private RocksShardStore openInstance(StoreId storeId, Path path, boolean isNew) throws RocksDBException {
         deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
         RocksShardStore store =
-                new RocksShardStore(storeId, path, isNew, context, () -> openStoresById.remove(storeId));
+                new RocksShardStore(storeId, path, isNew, context, () -> Optional.ofNullable(openStoresById.remove(storeId)).ifPresent(engine.openStores::remove));
+        engine.openStores.add(store);
         openStoresById.put(storeId, store);
         context.maintenance().recordWrite(0);
         context.maintenance().schedulePurge();

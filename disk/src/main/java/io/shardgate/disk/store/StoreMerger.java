@@ -30,6 +30,7 @@ public final class StoreMerger implements AutoCloseable {
 
     private final Path directory;
     private final FileDeleter deleter;
+    private final StoreEngine inputEngine;
     private final StoreCatalog inputs;
     private final Map<Path, ShardStore> copiesByPath = new HashMap<>();
 
@@ -41,7 +42,8 @@ public final class StoreMerger implements AutoCloseable {
         for (int index = 0; index < quarantines.size(); index++) {
             linkStore(quarantines.get(index), StoreCatalog.getPath(inputDirectory, new StoreId(index, 0), 0));
         }
-        inputs = openCatalog(inputDirectory);
+        inputEngine = createEngine();
+ inputs = openCatalog(inputDirectory, inputEngine);
         inputs.getResources().disableBackgroundReads();
         for (int index = 0; index < quarantines.size(); index++) {
             try {
@@ -61,7 +63,7 @@ public final class StoreMerger implements AutoCloseable {
     /** Returns the directory of a closed store with every row of {@code copies}, which are at the same sequence. */
     public Path mergeCopies(List<ShardStore> copies) throws IOException {
         Path outputDirectory = directory.resolve("output");
-        try (StoreCatalog outputs = openCatalog(outputDirectory)) {
+        try (StoreEngine engine = createEngine(); StoreCatalog outputs = openCatalog(outputDirectory, engine)) {
             RowCopier copier = new RowCopier(
                     outputs.openStore(OUTPUT_ID), copies.getFirst().getAppliedSequence());
             byte[] roundStartKey;
@@ -81,10 +83,15 @@ public final class StoreMerger implements AutoCloseable {
     @Override
     public void close() throws IOException {
         inputs.close();
+inputEngine.close();
         deleter.deleteIfExists(directory);
     }
 
-    private StoreCatalog openCatalog(Path catalogDirectory) throws IOException {
+    private StoreEngine createEngine() throws IOException {
+        return new StoreEngine(MEMORY_BYTES, 1, deleter.getReserve(), Duration.ofDays(365));
+    }
+
+    private StoreCatalog openCatalog(Path catalogDirectory, StoreEngine engine) throws IOException {
         Path temporaryDirectory = DurableFiles.createDirectories(directory.resolve("temporary"));
         // Failing reads count as damage only while a file in the reference directory is readable.
         StoreDirectory.writeFormatFile(temporaryDirectory);
@@ -93,11 +100,7 @@ public final class StoreMerger implements AutoCloseable {
                         catalogDirectory,
                         temporaryDirectory,
                         temporaryDirectory,
-                        MEMORY_BYTES,
-                        "",
-                        "",
-                        Duration.ofDays(365)),
-                deleter);
+                        "", ""), deleter, engine);
     }
 
     private static void linkStore(Path source, Path target) throws IOException {

@@ -54,12 +54,12 @@ class BackgroundWorkTest extends InterceptorTestBase {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             ShardStore store = fixture.catalog().openStore(STORE_ID);
             // The compaction must wait for the last flush, whose thread could otherwise rename its input.
-            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            fixture.engine().adaptToSpace(new VolumeSpace(1_000, 1_000));
             causeCompaction(store);
             // The deletion thread reads the clock after the first input file is renamed.
             interceptor.blockCalls(".sst", CallKind.RENAME);
             try {
-                fixture.catalog().adaptToSpace(AMPLE_SPACE);
+                fixture.engine().adaptToSpace(AMPLE_SPACE);
                 await().during(Duration.ofSeconds(1))
                         .until(() -> listFiles(directory, ".sst").size() == 6);
                 advanceClock(fixture);
@@ -88,11 +88,11 @@ class BackgroundWorkTest extends InterceptorTestBase {
             fixture.catalog().deleteStore(firstStoreId);
             ShardStore store = fixture.catalog().openStore(STORE_ID);
             // A small volume postpones the compaction, without being short of space.
-            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            fixture.engine().adaptToSpace(new VolumeSpace(1_000, 1_000));
             causeCompaction(store);
 
             interceptor.failLaterCalls(0, 1, FileInterceptor.ENOSPC, CallKind.WRITE);
-            fixture.catalog().adaptToSpace(AMPLE_SPACE);
+            fixture.engine().adaptToSpace(AMPLE_SPACE);
 
             waitForCompaction();
             assertThat(interceptor.clearFault()).isOne();
@@ -107,10 +107,10 @@ class BackgroundWorkTest extends InterceptorTestBase {
     void stoppedWriteWaitsAfterACompactionHasMetAFullVolume(boolean isPurge) throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             RocksShardStore store = (RocksShardStore) fixture.catalog().openStore(STORE_ID);
-            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            fixture.engine().adaptToSpace(new VolumeSpace(1_000, 1_000));
             causeCompaction(store);
             interceptor.failLaterCalls(0, 1, FileInterceptor.ENOSPC, CallKind.WRITE);
-            fixture.catalog().adaptToSpace(AMPLE_SPACE);
+            fixture.engine().adaptToSpace(AMPLE_SPACE);
             waitForCompaction();
             assertThat(interceptor.clearFault()).isOne();
 
@@ -190,14 +190,14 @@ class BackgroundWorkTest extends InterceptorTestBase {
             reserve.resizeReserve(12 << 20, 0);
             VolumeSpace fullVolume = new VolumeSpace(0, 1 << 30);
             ShardStore store = fixture.catalog().openStore(STORE_ID);
-            fixture.catalog().adaptToSpace(fullVolume);
+            fixture.engine().adaptToSpace(fullVolume);
             for (int index = 0; index < 6; index++) {
                 writeRows(store, 1);
                 store.flushStore();
             }
 
             await().during(Duration.ofSeconds(8)).atMost(TIMEOUT).untilAsserted(() -> {
-                fixture.catalog().adaptToSpace(fullVolume);
+                fixture.engine().adaptToSpace(fullVolume);
                 assertThat(reserve.getSizeBytes()).isGreaterThan(fullVolume.getMinAvailableBytes());
             });
         }
@@ -210,7 +210,7 @@ class BackgroundWorkTest extends InterceptorTestBase {
             ShardStore store = fixture.catalog().openStore(STORE_ID);
             SpaceReserve reserve = fixture.deleter().getReserve();
             reserve.resizeReserve(12 << 20, 0);
-            fixture.catalog().adaptToSpace(new VolumeSpace(1 << 30, 1 << 30));
+            fixture.engine().adaptToSpace(new VolumeSpace(1 << 30, 1 << 30));
             interceptor.hideFreeSpace(true);
 
             for (int index = 0; index < 100; index++) {
@@ -227,7 +227,7 @@ class BackgroundWorkTest extends InterceptorTestBase {
     @Test
     void compactionResumesAfterTheClockStepsBackOnAFullVolume() throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
-            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            fixture.engine().adaptToSpace(new VolumeSpace(1_000, 1_000));
             causeCompaction(fixture.catalog().openStore(STORE_ID));
             interceptor.hideFreeSpace(true);
             interceptor.failLaterCalls(0, 1, FileInterceptor.ENOSPC, CallKind.WRITE);
@@ -239,7 +239,7 @@ class BackgroundWorkTest extends InterceptorTestBase {
 
             interceptor.hideFreeSpace(false);
             stepClockBack(fixture);
-            fixture.catalog().adaptToSpace(AMPLE_SPACE);
+            fixture.engine().adaptToSpace(AMPLE_SPACE);
 
             waitForCompaction();
             assertThat(interceptor.clearFault()).isOne();
@@ -261,13 +261,13 @@ class BackgroundWorkTest extends InterceptorTestBase {
 
     private void advanceClock(CatalogFixture fixture) {
         interceptor.setClockOffset(STEP_SECONDS);
-        fixture.catalog().adaptToSpace(AMPLE_SPACE);
+        fixture.engine().adaptToSpace(AMPLE_SPACE);
     }
 
     private void stepClockBack(CatalogFixture fixture) {
         long writtenBytes = fixture.catalog().getBackgroundWriteBytes();
         interceptor.setClockOffset(0);
-        fixture.catalog().adaptToSpace(AMPLE_SPACE);
+        fixture.engine().adaptToSpace(AMPLE_SPACE);
         await().atMost(TIMEOUT).until(() -> fixture.catalog().getBackgroundWriteBytes() > writtenBytes);
     }
 }

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** A catalog in the subdirectory {@code stores} of a test directory. */
-record CatalogFixture(FileDeleter deleter, StoreCatalog catalog) implements AutoCloseable {
+record CatalogFixture(FileDeleter deleter, StoreEngine engine, StoreCatalog catalog) implements AutoCloseable {
     static final long MEMORY_BYTES = 16 << 20;
 
     static CatalogFixture openCatalog(Path directory) throws IOException {
@@ -20,16 +20,16 @@ record CatalogFixture(FileDeleter deleter, StoreCatalog catalog) implements Auto
                 directory.resolve("stores"),
                 Files.createDirectories(directory.resolve("temporary")),
                 directory.resolve("state"),
-                MEMORY_BYTES,
                 "storage-0-0",
-                "127.0.0.1:1",
-                idleDelay);
-        return new CatalogFixture(deleter, new StoreCatalog(settings, deleter));
+                "127.0.0.1:1");
+        StoreEngine engine = new StoreEngine(MEMORY_BYTES, 1, deleter.getReserve(), idleDelay);
+        return new CatalogFixture(deleter, engine, new StoreCatalog(settings, deleter, engine));
     }
 
     @Override
     public void close() {
         catalog.close();
+engine.close();
         deleter.close();
     }
 }

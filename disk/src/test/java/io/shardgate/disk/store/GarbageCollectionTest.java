@@ -105,7 +105,7 @@ class GarbageCollectionTest {
         store.getCompactor().compactStore();
         StoreSnapshot snapshot = store.openSnapshot();
         removePages(RowChange.Kind.DELETE, ROW_COUNT / (hasLastingSnapshot ? 1 : 8));
-        Runnable reportLowSpace = () -> fixture.catalog().adaptToSpace(new VolumeSpace(50 << 20, 1 << 30));
+        Runnable reportLowSpace = () -> fixture.engine().adaptToSpace(new VolumeSpace(50 << 20, 1 << 30));
         if (hasLastingSnapshot) {
             await().during(Duration.ofSeconds(5)).untilAsserted(reportLowSpace::run);
         }

@@ -28,9 +28,9 @@ class LevelZeroCompactorTest {
     @Test
     void clearsBacklogThatExceedsCompactionLimit(@TempDir Path directory) throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
-            StoreCatalog catalog = fixture.catalog();
-            ShardStore store = catalog.openStore(STORE_ID);
-            reportFreeSpace(catalog, 7 << 20);
+            StoreEngine engine = fixture.engine();
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            reportFreeSpace(engine, 7 << 20);
             for (int fileIndex = 0; fileIndex < FILE_COUNT; fileIndex++) {
                 List<RowChange> changes = new ArrayList<>();
                 for (int rowIndex = fileIndex; rowIndex < ROW_COUNT; rowIndex += FILE_COUNT) {
@@ -39,12 +39,12 @@ class LevelZeroCompactorTest {
                 store.applyBatch(changes, fileIndex + 1);
                 store.flushStore();
             }
-            await().until(() -> catalog.measureUsage().backlog() > 0);
+            await().until(() -> engine.measureUsage().backlog() > 0);
 
             // Level 0 has 25 MB, and a compaction may take 16 MiB.
             await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> {
-                reportFreeSpace(catalog, 24 << 20);
-                assertThat(catalog.measureUsage().backlog()).isZero();
+                reportFreeSpace(engine, 24 << 20);
+                assertThat(engine.measureUsage().backlog()).isZero();
             });
         }
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
@@ -56,8 +56,8 @@ class LevelZeroCompactorTest {
     }
 
     /** The volume is so small that {@code freeBytes} exceeds its margin, and no compaction of garbage starts. */
-    private static void reportFreeSpace(StoreCatalog catalog, long freeBytes) {
-        StoreCatalog.Usage usage = catalog.measureUsage();
-        catalog.adaptToSpace(new VolumeSpace(freeBytes, 50 << 20, 0, usage.sizeBytes(), usage.backlog()));
+    private static void reportFreeSpace(StoreEngine engine, long freeBytes) {
+        StoreEngine.Usage usage = engine.measureUsage();
+        engine.adaptToSpace(new VolumeSpace(freeBytes, 50 << 20, 0, usage.sizeBytes(), usage.backlog()));
     }
 }

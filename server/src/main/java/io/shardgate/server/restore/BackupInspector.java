@@ -1,5 +1,6 @@
 package io.shardgate.server.restore;
 
+import io.shardgate.server.MemberDirectories;
 import io.shardgate.coordinator.zookeeper.DatabaseContents;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.file.DurableFiles;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the manifest of data directories, and changes nothing in them. */
 public final class BackupInspector {
-    static final String STATE_DIRECTORY = "live/state";
-
     private BackupInspector() {}
 
     /** {@code path} is a data directory, a directory of data directories, or a manifest. */
@@ -30,26 +29,16 @@ public final class BackupInspector {
             return BackupManifest.readFile(path);
         }
         List<BackupManifest> parts = new ArrayList<>();
-        for (Path directory : isDataDirectory(path) ? List.of(path) : DurableFiles.listDirectory(path)) {
-            if (isDataDirectory(directory)) {
-                parts.add(inspectDirectory(directory));
-            }
+        for (Path directory : isDataDirectory(path) || Files.isDirectory(path.resolve("members")) ? List.of(path) : DurableFiles.listDirectory(path)) {
+            for (Path memberDirectory : MemberDirectories.listDirectories(directory)) {
+ if (isDataDirectory(memberDirectory)) {
+                parts.add(inspectDirectory(memberDirectory));
+            }}
         }
         if (parts.isEmpty()) {
             throw new IOException("path=" + path + " has no data directory of a storage node or a coordinator");
         }
         return BackupManifest.mergeManifests(parts);
-    }
-
-    /** Returns null for a directory that has never joined a group, as that of a spare. */
-    static @Nullable MemberIdentity readMember(Path directory) throws IOException {
-        try {
-            byte[] content = StateFiles.inspectFile(directory.resolve(STATE_DIRECTORY), LocalMember.FILE_NAME);
-            MemberIdentity member = content == null ? null : MemberIdentity.decodeFile(content);
-            return member == null || member.clusterId() == 0 ? null : member;
-        } catch (CorruptionException e) {
-            throw new IOException(e.getMessage(), e);
-        }
     }
 
     private static boolean isDataDirectory(Path path) {
@@ -71,7 +60,7 @@ public final class BackupInspector {
     }
 
     private static BackupManifest readDirectory(Path directory) throws IOException {
-        MemberIdentity member = readMember(directory);
+        MemberIdentity member = MemberDirectories.readMember(directory);
         if (member != null) {
             SortedMap<String, String> files = FileChecksums.computeChecksums(directory);
             return new BackupManifest(

@@ -1,5 +1,6 @@
 package io.shardgate.server.restore;
 
+import io.shardgate.server.MemberDirectories;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.disk.file.StateFiles;
@@ -25,7 +26,7 @@ final class DirectoryDefects {
         try {
             LogRange log = LogRange.inspectDirectory(directory.resolve("live/log"));
             byte[] content =
-                    StateFiles.inspectFile(directory.resolve(BackupInspector.STATE_DIRECTORY), GroupSnapshot.FILE_NAME);
+                    StateFiles.inspectFile(directory.resolve(MemberDirectories.STATE_DIRECTORY), GroupSnapshot.FILE_NAME);
             if (content == null) {
                 return log.firstIndex() == 1 && log.lastIndex() > 0 ? List.of() : List.of("lacks its group state");
             }

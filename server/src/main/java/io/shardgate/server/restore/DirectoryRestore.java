@@ -1,5 +1,12 @@
 package io.shardgate.server.restore;
 
+import io.shardgate.server.StorageProcessSettings;
+import io.shardgate.core.topology.MemberIds;
+import java.util.stream.IntStream;
+import java.util.HashMap;
+import java.util.TreeSet;
+import java.util.Set;
+import io.shardgate.server.MemberDirectories;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.admin.AdminCommand;
@@ -34,6 +41,9 @@ public final class DirectoryRestore {
     /** The directories with another cluster ID, which must be that of this restore. */
     private final Map<Path, MemberIdentity> rewrittenMembers = new LinkedHashMap<>();
 
+    /** The data directories that hold the members, and whose recorded coordinators are those of the backup. */
+    private final Map<Path, Path> processDirectoriesByMemberDirectory = new HashMap<>();
+
     private DirectoryRestore(BackupManifest manifest) {
         this.manifest = manifest;
     }
@@ -56,7 +66,7 @@ public final class DirectoryRestore {
         DirectoryRestore restore = new DirectoryRestore(manifest);
         List<String> problems = new ArrayList<>(otherProblems);
         for (Path directory : storageDirectories) {
-            problems.addAll(restore.addDirectory(directory));
+            problems.addAll(restore.addProcessDirectory(directory));
         }
         requireNoProblem("the directories differ from the manifest", problems);
         return restore;
@@ -106,19 +116,47 @@ public final class DirectoryRestore {
                     DurableFiles.syncFile(file);
                 }
                 RecordedCoordinators.forgetAddresses(path);
-                StateFiles state = new StateFiles(path.resolve(BackupInspector.STATE_DIRECTORY), _ -> {});
+RecordedCoordinators.forgetAddresses(requireNonNull(processDirectoriesByMemberDirectory.get(path)));
+                StateFiles state = new StateFiles(path.resolve(MemberDirectories.STATE_DIRECTORY), _ -> {});
                 byte[] content = requireNonNull(
-                        StateFiles.inspectFile(path.resolve(BackupInspector.STATE_DIRECTORY), LocalMember.FILE_NAME));
+                        StateFiles.inspectFile(path.resolve(MemberDirectories.STATE_DIRECTORY), LocalMember.FILE_NAME));
                 state.writeFile(LocalMember.FILE_NAME, MemberIdentity.replaceClusterId(content, clusterId));
             }
         }
     }
 
+    /** Adds each member in {@code dataDirectory} that has joined a group, and reports those of the manifest that are missing. */
+    private List<String> addProcessDirectory(Path dataDirectory) throws IOException {
+        Set<Path> directories = new TreeSet<>();
+        for (Path directory : MemberDirectories.listDirectories(dataDirectory)) {
+            MemberIdentity member = MemberDirectories.readMember(directory);
+            if (member != null) {
+                directories.add(directory);
+                directories.addAll(listExpectedDirectories(dataDirectory, directory, member.nodeId()));
+            }
+        }
+        List<String> problems = new ArrayList<>();
+        for (Path directory : directories.isEmpty() ? Set.of(dataDirectory) : directories) {
+            processDirectoriesByMemberDirectory.put(directory, dataDirectory);
+            problems.addAll(addDirectory(directory));
+        }
+        return problems;
+    }
+
+    /** Returns the directories of the manifest's members of the process that has {@code nodeId} in {@code directory}. */
+    private List<Path> listExpectedDirectories(Path dataDirectory, Path directory, String nodeId) {
+        String processId = directory.equals(dataDirectory) ? nodeId : MemberIds.guessProcessId(nodeId);
+        return IntStream.range(0, StorageProcessSettings.MAX_MEMBER_COUNT)
+                .filter(index -> manifest.findStorageCopy(MemberIds.formatNodeId(processId, index)).isPresent())
+                .mapToObj(index -> MemberDirectories.getDirectory(dataDirectory, index))
+                .toList();
+    }
+
     private List<String> addDirectory(Path directory) throws IOException {
-        MemberIdentity member = BackupInspector.readMember(directory);
+        MemberIdentity member = MemberDirectories.readMember(directory);
         if (member == null) {
             return List.of((Files.exists(directory)
-                            ? directory.resolve(BackupInspector.STATE_DIRECTORY, LocalMember.FILE_NAME)
+                            ? directory.resolve(MemberDirectories.STATE_DIRECTORY, LocalMember.FILE_NAME)
                             : directory)
                     + " is missing");
         }

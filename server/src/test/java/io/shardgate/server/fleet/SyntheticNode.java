@@ -212,8 +212,7 @@ final class SyntheticNode implements StateMachine {
                 0,
                 FormatLevels.MAX_SUPPORTED,
                 0,
-                0,
-                List.of());
+                0, List.of(), null);
         if (elected != null) {
             elected.sendMessage(heartbeat);
         } else {

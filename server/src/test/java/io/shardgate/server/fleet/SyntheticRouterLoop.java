@@ -36,7 +36,7 @@ final class SyntheticRouterLoop implements StateMachine {
         environment.scheduleTask(TimeUnit.SECONDS.toNanos(1), this::handleStart);
         for (String address : coordinatorAddresses) {
             Peer coordinator = environment.getCoordinatorPeer(address);
-            coordinator.sendMessage(new RouterHeartbeat(environment.getNodeId(), false, ""));
+            coordinator.sendMessage(new RouterHeartbeat(environment.getNodeId(), false, "", ""));
             if (tickCount % 5 == 0) {
                 coordinator.sendMessage(new MapSubscribe(streamId, version, checksums.listChecksums()));
             }

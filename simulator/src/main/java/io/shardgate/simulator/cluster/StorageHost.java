@@ -1,5 +1,6 @@
 package io.shardgate.simulator.cluster;
 
+import io.shardgate.storage.runtime.ProcessShare;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.clock.ProcessClock;
@@ -68,6 +69,7 @@ public final class StorageHost extends DiskHost {
                 newProcess,
                 openDisk(newProcess),
                 createSettings(),
+ ProcessShare.createShares(getNodeId(), 1).getFirst(),
                 cluster.getArchive().createFactory(newProcess),
                 clock);
     }

@@ -74,6 +74,7 @@ public final class SpaceGuard {
 
     private final Environment environment;
     private final Disk disk;
+    private final ProcessShare share;
     private final List<RunningCopy> runningCopies = new ArrayList<>();
     private List<SpaceLevel> peerLevels = List.of();
     private SpaceLevel level = SpaceLevel.NORMAL;
@@ -96,7 +97,8 @@ public final class SpaceGuard {
     private long blockedCopyBytes;
     private long blockedCopyNanos;
 
-    public SpaceGuard(Environment environment, Disk disk) {
+    public SpaceGuard(Environment environment, Disk disk, ProcessShare share) {
+ this.share = share;
         this.environment = environment;
         this.disk = disk;
         this.levelChangeNanos = environment.getNanoTime();
@@ -156,8 +158,8 @@ public final class SpaceGuard {
     }
 
     /**
-     * Adopts the disk's last measurement, less the {@code unappliedBytes} that the stores have yet to get. Each limit is higher for
-     * leaving a level than for entering it.
+     * Adopts the disk's last measurement, less the {@code unappliedBytes} that the stores have yet to get, and those of the
+     * process's other members. Each limit is higher for leaving a level than for entering it.
      */
     @SuppressWarnings("ReferenceEquality") // A new measurement may have the same values.
     public void updateLevel(long unappliedBytes) {
@@ -167,8 +169,9 @@ public final class SpaceGuard {
             previousAppendedBytes = appendedBytes;
             appendedBytes = 0;
             runningCopies.removeIf(RunningCopy::recordMeasurement);
+            updateCopyBytes(0);
         }
-        long availableBytes = space.getAvailableBytes() - unappliedBytes - 2 * (previousAppendedBytes + appendedBytes);
+        long availableBytes = space.getAvailableBytes() - share.updateWriteBytes(unappliedBytes + 2 * (previousAppendedBytes + appendedBytes));
         long minAvailableBytes = space.getMinAvailableBytes();
         appendBudgetBytes = availableBytes - minAvailableBytes / 2;
         canAppendWrites = availableBytes >= minAvailableBytes / (canAppendWrites ? 2 : 1);
@@ -198,7 +201,7 @@ public final class SpaceGuard {
     }
 
     /**
-     * Like {@link Disk#startCopy}, but returns a failed copy if it does not fit beside the running ones. A copy may take the
+     * Like {@link Disk#startCopy}, but returns a failed copy if it does not fit beside those of the process. A copy may take the
      * member to {@link SpaceLevel#LOW}, or else a nearly full group could not rebuild one.
      *
      * @param previous the copy that the new one resumes; the caller must not use it afterwards
@@ -209,11 +212,9 @@ public final class SpaceGuard {
                 running -> running.copy.equals(previous) || running.copy.getState() == CheckpointCopy.State.FAILED);
         VolumeSpace space = disk.getVolumeSpace();
         long requiredBytes =
-                checkpoint.byteCount() - (previous == null ? 0 : previous.getCopiedBytes()) + getCopyHeadroomBytes();
-        for (RunningCopy running : runningCopies) {
-            requiredBytes += Math.max(0, running.byteCount - running.measuredBytes);
-        }
+                updateCopyBytes(checkpoint.byteCount() - (previous == null ? 0 : previous.getCopiedBytes())) + getCopyHeadroomBytes();
         if (requiredBytes > space.freeBytes()) {
+            updateCopyBytes(0);
             if (getBlockedCopyBytes() == 0) {
                 LOGGER.warn(
                         "A copy from {} waits for disk space: requiredBytes={}, freeBytes={}",
@@ -234,6 +235,15 @@ public final class SpaceGuard {
         runningCopies.add(new RunningCopy(copy, checkpoint.byteCount()));
         blockedCopyBytes = 0;
         return copy;
+    }
+
+    /** Claims {@code addedBytes} and what the running copies have yet to write. Returns the claims of the whole process. */
+    private long updateCopyBytes(long addedBytes) {
+        long byteCount = addedBytes;
+        for (RunningCopy running : runningCopies) {
+            byteCount += Math.max(0, running.byteCount - running.measuredBytes);
+        }
+        return share.updateCopyBytes(byteCount);
     }
 
     /** Returns whether {@link #startCopy} admits copies that add {@code byteCount}, which may be negative, to the used space. */
