@@ -59,7 +59,7 @@ class ProcessSettingsTest {
 
         ProcessSettings partial = createSettings(listen, CLUSTER_SECRET_ONLY);
         assertThat(new StorageProcessSettings(partial, DIRECTORY, DURATION, false)
-                        .createStorageSettings()
+                        .createStorageSettings(0)
                         .address())
                 .isEqualTo("192.0.2.1:7100");
         assertThatThrownBy(() -> new RouterProcessSettings(partial, 1, DURATION, false))
@@ -94,7 +94,7 @@ class ProcessSettingsTest {
                 DIRECTORY,
                 DURATION,
                 false);
-        StorageSettings storage = settings.createStorageSettings();
+        StorageSettings storage = settings.createStorageSettings(0);
         long heapBytes = StorageProcessSettings.computeHeapBytes(memoryBytes);
         assertThat(storage.tailBytes() + storage.logCacheBytes()).isLessThan(heapBytes / 4);
         assertThat(heapBytes + storage.rowCacheBytes() + settings.getDiskMemoryBytes())
@@ -112,7 +112,7 @@ class ProcessSettingsTest {
                 DIRECTORY,
                 DURATION,
                 false);
-        long cacheBytes = settings.createStorageSettings().rowCacheBytes();
+        long cacheBytes = settings.createStorageSettings(0).rowCacheBytes();
 
         assertThat(StorageProcessSettings.computeHeapBytes(memoryBytes) + settings.getDiskMemoryBytes() + cacheBytes)
                 .isLessThanOrEqualTo(memoryBytes - (overheadMebibytes << 20));

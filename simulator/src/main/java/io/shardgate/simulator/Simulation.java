@@ -77,6 +77,10 @@ public final class Simulation {
         random = context.random();
         features = Features.createRandom(random);
         ClusterSettings settings = ClusterSettings.createRandom(random);
+        // The further members of a process join no group before the upgrade.
+        if (features.hasSharedProcesses() && features.initialFormatLevel() >= FormatLevels.SHARED_PROCESSES) {
+            settings = settings.withMembersPerProcess(random.nextInt(2, 4));
+        }
         placement = usesLedgers()
                 ? random.chooseElement(List.of(RandomPlacement.NONE, RandomPlacement.REGIONS))
                 : RandomPlacement.choosePlacement(random);

@@ -90,6 +90,10 @@ class SimulationTest {
         Set<List<String>> missingEvents = new HashSet<>();
         RARE_EVENTS.forEach(event -> missingEvents.add(List.of(event)));
         FEATURE_EVENTS.forEach(first -> FEATURE_EVENTS.forEach(second -> missingEvents.add(List.of(first, second))));
+        // The further members of a process join no group before the upgrade; SharedProcessTest adds them after it.
+        FEATURE_EVENTS.stream()
+                .filter(event -> !event.equals("admin.UpgradeCluster.Done"))
+                .forEach(event -> missingEvents.add(List.of(event, "process.lostSeveralMembers")));
         for (long seedCount = 0; seedCount < MAX_SEED && !missingEvents.isEmpty(); ) {
             long firstSeed = seedCount + 1;
             seedCount = Math.max(MIN_SEED_COUNT, seedCount + SEEDS_PER_BATCH);

@@ -20,7 +20,7 @@ class ClusterSizingTest {
         ClusterSizing sizing = ClusterSizing.computeSizing(FLEET_LAYOUT, LARGE_MACHINE, null);
         assertThat(FLEET_LAYOUT.listNodes()).hasSize(395);
         assertThat(sumMemoryBytes(FLEET_LAYOUT, sizing)).isLessThanOrEqualTo(90 * GIBIBYTE);
-        assertThat(JvmOptions.listServerOptions(Role.STORAGE, sizing.getResources(Role.STORAGE)))
+        assertThat(JvmOptions.listServerOptions(Role.STORAGE, sizing.getResources(Role.STORAGE, 1)))
                 .contains("-XX:+UseSerialGC")
                 .doesNotContain("-XX:+AlwaysPreTouch");
     }
@@ -28,21 +28,21 @@ class ClusterSizingTest {
     @Test
     void selectsLowPauseCollectorForFewGroupsOnLargeMachine() {
         ClusterSizing sizing = ClusterSizing.computeSizing(DEFAULT_LAYOUT, LARGE_MACHINE, null);
-        assertThat(JvmOptions.listServerOptions(Role.STORAGE, sizing.getResources(Role.STORAGE)))
+        assertThat(JvmOptions.listServerOptions(Role.STORAGE, sizing.getResources(Role.STORAGE, 1)))
                 .contains("-XX:+UseZGC", "-XX:-UseFastJNIAccessors", "-Xms672m", "-Xmx672m");
     }
 
     @Test
     void selectsLowPauseCollectorForRoutersUnlessStorageNodesWouldLoseIt() {
         ClusterSizing sizing = ClusterSizing.computeSizing(DEFAULT_LAYOUT, LARGE_MACHINE, 8 * GIBIBYTE);
-        assertThat(sizing.getResources(Role.ROUTER).usesLowPauseCollector()).isTrue();
-        assertThat(sizing.getResources(Role.STORAGE).usesLowPauseCollector()).isTrue();
+        assertThat(sizing.getResources(Role.ROUTER, 1).usesLowPauseCollector()).isTrue();
+        assertThat(sizing.getResources(Role.STORAGE, 1).usesLowPauseCollector()).isTrue();
         assertThat(sumMemoryBytes(DEFAULT_LAYOUT, sizing)).isLessThanOrEqualTo(8 * GIBIBYTE);
 
         ClusterLayout manyRouters = new ClusterLayout(2, 6, 16, 7400);
         sizing = ClusterSizing.computeSizing(manyRouters, LARGE_MACHINE, 8 * GIBIBYTE);
-        assertThat(sizing.getResources(Role.ROUTER).usesLowPauseCollector()).isFalse();
-        assertThat(sizing.getResources(Role.STORAGE).usesLowPauseCollector()).isTrue();
+        assertThat(sizing.getResources(Role.ROUTER, 1).usesLowPauseCollector()).isFalse();
+        assertThat(sizing.getResources(Role.STORAGE, 1).usesLowPauseCollector()).isTrue();
     }
 
     @Test
@@ -78,7 +78,7 @@ class ClusterSizingTest {
 
     private static long sumMemoryBytes(ClusterLayout layout, ClusterSizing sizing) {
         return layout.listNodes().stream()
-                .mapToLong(node -> sizing.getResources(node.role()).memoryBytes())
+                .mapToLong(node -> sizing.getResources(node.role(), 1).memoryBytes())
                 .sum();
     }
 }

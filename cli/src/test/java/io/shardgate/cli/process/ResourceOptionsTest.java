@@ -34,6 +34,6 @@ class ResourceOptionsTest {
 
     private static ProcessResources resolveMemory(String memory) {
         return CommandLine.populateCommand(new ResourceOptions(), "--memory", memory)
-                .resolveResources(Role.STORAGE, CONTAINER);
+                .resolveResources(Role.STORAGE, 1, CONTAINER);
     }
 }

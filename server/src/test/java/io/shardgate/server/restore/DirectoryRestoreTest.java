@@ -1,5 +1,6 @@
 package io.shardgate.server.restore;
 
+import io.shardgate.server.MemberDirectories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -253,6 +254,6 @@ class DirectoryRestoreTest {
         assertThatThrownBy(() -> repetition.assignClusterId(NEW_CLUSTER_ID + 1))
                 .hasMessageContaining(nodeDirectory + " has clusterId=7");
         repetition.assignClusterId(NEW_CLUSTER_ID);
-        assertThat(BackupInspector.readMember(secondDirectory).clusterId()).isEqualTo(NEW_CLUSTER_ID);
+        assertThat(MemberDirectories.readMember(secondDirectory).clusterId()).isEqualTo(NEW_CLUSTER_ID);
     }
 }

@@ -6,7 +6,11 @@ import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.TimingSettings;
 
-/** The size and behavior of a simulated cluster. */
+/**
+ * The size and behavior of a simulated cluster.
+ *
+ * @param membersPerProcess so many of the first groups are in the same three processes
+ */
 public record ClusterSettings(
         int groupCount,
         int routerCount,
@@ -16,7 +20,7 @@ public record ClusterSettings(
         DiskSettings disk,
         StorageLimits limits,
         PlacementSettings placement,
-        PoolSettings pools) {
+        PoolSettings pools, int membersPerProcess) {
     public static ClusterSettings createDefault(int groupCount, int routerCount, int shardCount) {
         return new ClusterSettings(
                 groupCount,
@@ -27,7 +31,7 @@ public record ClusterSettings(
                 DiskSettings.DEFAULT,
                 StorageLimits.DEFAULT,
                 PlacementSettings.DEFAULT,
-                PoolSettings.NONE);
+                PoolSettings.NONE, 1);
     }
 
     public ClusterSettings withBehavior(TimingSettings newTiming, DiskSettings newDisk, StorageLimits newLimits) {
@@ -39,8 +43,7 @@ public record ClusterSettings(
                 newTiming,
                 newDisk,
                 newLimits,
-                placement,
-                pools);
+                placement, pools, membersPerProcess);
     }
 
     /** Returns whether a spare replaces a member within the duration of a simulation. */
@@ -50,12 +53,16 @@ public record ClusterSettings(
 
     public ClusterSettings withPlacement(PlacementSettings newPlacement) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement, pools);
+                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement, pools, membersPerProcess);
     }
 
     public ClusterSettings withPools(PoolSettings newPools) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, placement, newPools);
+                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, placement, newPools, membersPerProcess);
+    }
+
+    public ClusterSettings withMembersPerProcess(int memberCount) {
+        return new ClusterSettings(Math.max(groupCount, memberCount), routerCount, shardCount, primarySilenceMillis, timing, disk, limits, placement, pools, memberCount);
     }
 
     public int getDefaultShardCount() {
@@ -72,6 +79,6 @@ public record ClusterSettings(
                 DiskSettings.createRandom(random),
                 StorageLimits.createRandom(random),
                 PlacementSettings.DEFAULT,
-                PoolSettings.NONE);
+                PoolSettings.NONE, 1);
     }
 }

@@ -82,7 +82,11 @@ public final class SimulatedCluster {
         for (int groupId = 0; groupId < settings.groupCount(); groupId++) {
             groups.add(new ArrayList<>());
             for (int index = 0; index < MEMBER_COUNT; index++) {
-                addStorageHost(groupId);
+                if (groupId > 0 && groupId < settings.membersPerProcess()) {
+                    addMember(groupId, groups.getFirst().get(index).sharedProcess);
+                } else {
+                    addStorageHost(groupId);
+                }
             }
         }
         for (int index = 0; index < settings.routerCount(); index++) {
@@ -100,8 +104,12 @@ public final class SimulatedCluster {
 
     /** Adds a stopped host with an empty disk, which can replace a member of {@code groupId}. */
     public StorageHost addStorageHost(int groupId) {
-        StorageHost host = new StorageHost(
-                this, groupId, "storage-" + groupId + "-" + groups.get(groupId).size());
+        return addMember(groupId, new SharedProcess("storage-" + groupId + "-" + groups.get(groupId).size()));
+    }
+
+    private StorageHost addMember(int groupId, SharedProcess process) {
+        StorageHost host = new StorageHost(this, groupId, process.getNextNodeId(), process);
+        process.addMember(host);
         groups.get(groupId).add(host);
         hosts.add(host);
         return host;
@@ -112,7 +120,7 @@ public final class SimulatedCluster {
      * keeps running on its connections. With {@code hasSameAddress}, new connections reach the duplicate.
      */
     public StorageHost addDuplicateHost(StorageHost formerHost, DiskImage image, boolean hasSameAddress) {
-        StorageHost duplicate = new StorageHost(this, formerHost.getGroupId(), formerHost.getNodeId());
+        StorageHost duplicate = new StorageHost(this, formerHost.getGroupId(), formerHost.getNodeId(), formerHost.sharedProcess);
         duplicate.replaceImage(image);
         duplicate.setLocation(formerHost.getLocation());
         duplicate.changeAddress(hasSameAddress ? formerHost.getAddress() : network.allocateAddress());

@@ -1,6 +1,5 @@
 package io.shardgate.simulator.cluster;
 
-import io.shardgate.storage.runtime.ProcessShare;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.clock.ProcessClock;
@@ -29,14 +28,16 @@ public final class StorageHost extends DiskHost {
         }
     };
 
+    final SharedProcess sharedProcess;
     private final int groupId;
     private final SimulatedCluster cluster;
     private long thirdCopyIntervalNanos;
 
-    StorageHost(SimulatedCluster cluster, int groupId, String nodeId) {
+    StorageHost(SimulatedCluster cluster, int groupId, String nodeId, SharedProcess sharedProcess) {
         super(cluster.getNetwork(), nodeId, cluster.getSettings().disk(), cluster.diskObservers);
         this.groupId = groupId;
         this.cluster = cluster;
+        this.sharedProcess = sharedProcess;
     }
 
     private StorageSettings createSettings() {
@@ -69,7 +70,7 @@ public final class StorageHost extends DiskHost {
                 newProcess,
                 openDisk(newProcess),
                 createSettings(),
- ProcessShare.createShares(getNodeId(), 1).getFirst(),
+ sharedProcess.openShare(this),
                 cluster.getArchive().createFactory(newProcess),
                 clock);
     }

@@ -153,8 +153,19 @@ public abstract class DiskHost extends Host {
 
     /** Limits the size of the volume; 0 removes the limit. Once it is full, every write that needs space throws. */
     public final void setVolumeBytes(long byteCount) {
-        volumeBytes = byteCount;
-        volumeLimitCount += byteCount > 0 ? 1 : 0;
+        for (DiskHost member : listVolumeUsers()) {
+        member.volumeBytes = byteCount;
+        member.volumeLimitCount += byteCount > 0 ? 1 : 0;
+        }
+    }
+
+    /** Returns the size of the files of all members of the process. */
+    public final long getVolumeUsedBytes() {
+        return listVolumeUsers().stream().mapToLong(member -> member.image.getUsedBytes()).sum();
+    }
+
+    private List<DiskHost> listVolumeUsers() {
+        return listProcessMembers().stream().map(DiskHost.class::cast).toList();
     }
 
     public final boolean hasVolumeLimit() {
@@ -174,12 +185,12 @@ public abstract class DiskHost extends Host {
 
     /** Sets the space that the files of other programs take on a limited volume. */
     public final void setForeignBytes(long byteCount) {
-        foreignBytes = byteCount;
+        listVolumeUsers().forEach(member -> member.foreignBytes = byteCount);
     }
 
     /** Sets the space that only the node can use, in addition to that of a limited volume. */
     public final void setReserveBytes(long byteCount) {
-        reserveBytes = byteCount;
+        listVolumeUsers().forEach(member -> member.reserveBytes = byteCount);
     }
 
     /** Adds {@code byteCount} to the reported size of each store and checkpoint, but not to the used space. */
@@ -211,7 +222,7 @@ public abstract class DiskHost extends Host {
         if (volumeBytes == 0) {
             return UNLIMITED_SPACE;
         }
-        long freeBytes = volumeBytes - foreignBytes - image.getUsedBytes();
+        long freeBytes = volumeBytes - foreignBytes - getVolumeUsedBytes();
         return new VolumeSpace(
                 Math.max(0, freeBytes), volumeBytes, Math.clamp(reserveBytes + freeBytes, 0, reserveBytes), 0, 0);
     }

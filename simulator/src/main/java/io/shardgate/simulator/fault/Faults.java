@@ -56,7 +56,7 @@ final class Faults {
 
     private void fillVolume(StorageHost host) {
         long foreignBytes = 200_000;
-        host.setVolumeBytes(host.getImage().getUsedBytes() + foreignBytes + random.nextLogUniform(1, 50_000));
+        host.setVolumeBytes(host.getVolumeUsedBytes() + foreignBytes + random.nextLogUniform(1, 50_000));
         host.setForeignBytes(foreignBytes);
         host.setReserveBytes(random.nextLogUniform(1_000, 50_000));
         activeFaults.scheduleEnd(() -> {
@@ -75,7 +75,7 @@ final class Faults {
                 faultyHost.setPaused(true);
                 activeFaults.scheduleEnd(() -> faultyHost.setPaused(false));
             }
-            case ISOLATE -> scheduleHeal(network.isolateHosts(Set.of(faultyHost)));
+            case ISOLATE -> scheduleHeal(network.isolateHosts(faultyHost.listProcessMembers()));
             case ISOLATE_WITH_ROUTER ->
                 scheduleHeal(network.isolateHosts(List.of(faultyHost, random.chooseElement(cluster.getRouters()))));
             case ISOLATE_ONE_WAY -> scheduleHeal(network.cutLinks(chooseDirection(faultyHost)));
@@ -162,7 +162,7 @@ final class Faults {
                 activeFaults.scheduleEnd(() -> faultyHost.setWriteFailureProbability(0));
             }
             case SHRINK_VOLUME -> {
-                faultyHost.setVolumeBytes(faultyHost.getImage().getUsedBytes() + random.nextLogUniform(1_000, 100_000));
+                faultyHost.setVolumeBytes(faultyHost.getVolumeUsedBytes() + random.nextLogUniform(1_000, 100_000));
                 activeFaults.scheduleEnd(() -> faultyHost.setVolumeBytes(0));
             }
             case FILL_GROUP_VOLUMES ->

@@ -360,7 +360,7 @@ public final class RecoverySimulation {
 
     private void stopFaults(FaultInjector faults, List<StorageHost> absentHosts) {
         faults.stopInjection();
-        cluster.getHosts().forEach(host -> host.setExitListener(() -> {}));
+        cluster.getHosts().forEach(Host::removeExitListener);
         absentHosts.forEach(Host::killProcess);
     }
 }

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.runtime;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -29,7 +31,12 @@ public abstract class Host {
     private Location location = Location.UNKNOWN;
     private boolean isCpuMeasured;
     private long cpuNanos;
-    private Runnable exitListener = () -> {};
+    private @Nullable Runnable exitListener;
+
+    /** The other members of this host's storage process. The simulator models each member as a host, and links their failures. */
+    private List<Host> siblings = List.of();
+
+    private boolean isRestartPending;
 
     @SuppressWarnings("this-escape")
     protected Host(Network network, String nodeId) {
@@ -82,6 +89,7 @@ public abstract class Host {
 
     /** Starts a process unless one is running. */
     public final void startProcess() {
+        isRestartPending = false;
         if (process == null) {
             context.writeTrace(() -> "* start " + name);
             process = new SimulatedProcess(this);
@@ -91,19 +99,36 @@ public abstract class Host {
 
     /** Stops the process; its peers see their connections close. */
     public final void killProcess() {
+        isRestartPending = false;
         stopProcess(0, null);
     }
 
     /** Stops the process; its peers notice only after a timeout. */
     public final void cutPower() {
-        handlePowerLoss();
-        stopProcess(context.random().nextLogUniform(100 * MILLISECOND, 3000 * MILLISECOND), null);
+        cutPower(context.random().nextLogUniform(100 * MILLISECOND, 3000 * MILLISECOND));
     }
 
     /** Like {@link #cutPower}, but the other ends of its connections notice it only by a probe, or after the longest delay of TCP's keep-alive. */
     public final void cutPowerSilently() {
-        handlePowerLoss();
-        stopProcess(600_000 * MILLISECOND, null);
+        cutPower(600_000 * MILLISECOND);
+    }
+
+    private void cutPower(long disconnectDelayNanos) {
+        isRestartPending = false;
+        listProcessMembers().forEach(Host::handlePowerLoss);
+        stopProcess(disconnectDelayNanos, null);
+    }
+
+    /** Makes {@code members} exit, lose power and pause together. */
+    public static void shareProcess(List<? extends Host> members) {
+        for (Host member : members) {
+            member.siblings = members.stream().filter(other -> !other.equals(member)).<Host>map(other -> other).toList();
+        }
+    }
+
+    /** Returns this host, and then the other members of its process. */
+    public final List<Host> listProcessMembers() {
+        return Stream.concat(Stream.of(this), siblings.stream()).toList();
     }
 
     /** Sets what runs after each exit of a process, whatever its cause. */
@@ -111,9 +136,15 @@ public abstract class Host {
         this.exitListener = exitListener;
     }
 
+    public final void removeExitListener() {
+        exitListener = null;
+    }
+
     public final void setPaused(boolean isPaused) {
-        if (process != null) {
-            process.setPaused(isPaused);
+        for (Host member : listProcessMembers()) {
+            if (member.process != null) {
+                member.process.setPaused(isPaused);
+            }
         }
     }
 
@@ -173,13 +204,41 @@ public abstract class Host {
     }
 
     final void stopProcess(long disconnectDelayNanos, @Nullable RuntimeException failure) {
+        if (process != null) {
+            for (Host sibling : siblings) {
+                sibling.stopWithSibling(disconnectDelayNanos);
+            }
+        }
+        stopMember(disconnectDelayNanos, failure);
+    }
+
+    /** Whoever has stopped the sibling restarts only that one, so a member without an exit listener restarts by itself. */
+    private void stopWithSibling(long disconnectDelayNanos) {
+        if (process == null) {
+            return;
+        }
+        context.recordEvent("process.lostSeveralMembers", this);
+        stopMember(disconnectDelayNanos, null);
+        if (exitListener == null) {
+            isRestartPending = true;
+            context.scheduler().scheduleAction(context.random().nextLogUniform(MILLISECOND, 500 * MILLISECOND), () -> {
+                if (isRestartPending) {
+                    startProcess();
+                }
+            });
+        }
+    }
+
+    private void stopMember(long disconnectDelayNanos, @Nullable RuntimeException failure) {
         SimulatedProcess stoppedProcess = process;
         if (stoppedProcess != null) {
             context.writeTrace(() -> "* exit " + name + (failure == null ? "" : " " + failure));
             process = null;
             stoppedProcess.stopProcess(disconnectDelayNanos);
             handleExit(failure);
-            exitListener.run();
+            if (exitListener != null) {
+exitListener.run();
+}
         }
     }
 

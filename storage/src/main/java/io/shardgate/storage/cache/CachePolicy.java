@@ -69,10 +69,11 @@ public final class CachePolicy {
     private int thresholdEpoch;
     private long thresholdExpiryPosition;
 
-    CachePolicy(EntryRing ring, LongSupplier recordCount) {
+    /** {@code plannedBytes} sizes the table of hash tags. */
+ CachePolicy(EntryRing ring, long plannedBytes, LongSupplier recordCount) {
         this.ring = ring;
         this.recordCount = recordCount;
-        tags = new HashTagTable(ring.getMaxUsedBytes() / BYTES_PER_TAG_SLOT, clock);
+        tags = new HashTagTable((plannedBytes - ring.getSlackBytes()) / BYTES_PER_TAG_SLOT, clock);
     }
 
     /** Counts one command on a hash tag, whether its rows are cached or not. First uses do not age the other tags. */

@@ -11,22 +11,23 @@ final class EntryRing {
 
     private final SegmentRing segments;
     private final long capacityBytes;
-    private final long sampleIntervalBytes;
 
-    /** The position of the entry that covers each multiple of {@link #sampleIntervalBytes}, so samples are weighted by size. */
+    /** The position of the entry that covers each sampled byte, so samples are weighted by size. */
     private final long[] samplePositions;
 
     // The positions count all bytes that were ever appended, and an address is a position modulo the capacity.
     private long oldestPosition;
     private long endPosition;
     private long nextSampleNumber;
+    private long nextSamplePosition;
+    private long limitBytes;
 
-    EntryRing(SegmentRing segments) {
+    EntryRing(SegmentRing segments, long limitBytes) {
+this.limitBytes = limitBytes;
         this.segments = segments;
-        capacityBytes = segments.getCapacityBytes();
+        capacityBytes = segments.getAddressSpaceBytes();
         samplePositions =
-                new long[Math.clamp(capacityBytes / MIN_SAMPLE_INTERVAL_BYTES, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT)];
-        sampleIntervalBytes = Math.ceilDiv(getMaxUsedBytes(), samplePositions.length);
+                new long[Math.clamp(limitBytes / MIN_SAMPLE_INTERVAL_BYTES, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT)];
         Arrays.fill(samplePositions, -1);
     }
 
@@ -36,7 +37,19 @@ final class EntryRing {
 
     /** Returns the use up to which any entry can be appended: with the padding before it, one takes less than two segments. */
     long getMaxUsedBytes() {
-        return capacityBytes - 2L * segments.getSegmentBytes();
+        return limitBytes - getSlackBytes();
+    }
+
+    long getSlackBytes() {
+        return 2L * segments.getSegmentBytes();
+    }
+
+    long getLimitBytes() {
+        return limitBytes;
+    }
+
+    void setLimitBytes(long limitBytes) {
+        this.limitBytes = limitBytes;
     }
 
     /** Returns the number of bytes that were ever appended. */
@@ -49,7 +62,11 @@ final class EntryRing {
     }
 
     void removeOldestEntry() {
-        oldestPosition += getOldestEntry().getEntryBytes();
+        CacheEntry oldest = getOldestEntry();
+        oldestPosition += oldest.getEntryBytes();
+        if (segments.getOffset(oldestPosition) == 0) {
+            segments.releaseSegment(oldest.address());
+        }
     }
 
     /** Returns a new entry of which only the size is set. */
@@ -60,10 +77,11 @@ final class EntryRing {
         }
         long position = endPosition;
         endPosition += entryBytes;
-        if (getUsedBytes() > capacityBytes) {
-            throw new IllegalStateException("usedBytes=" + getUsedBytes() + " exceeds capacityBytes=" + capacityBytes);
+        if (getUsedBytes() > limitBytes) {
+            throw new IllegalStateException("usedBytes=" + getUsedBytes() + " exceeds limitBytes=" + limitBytes);
         }
-        for (; nextSampleNumber * sampleIntervalBytes < endPosition; nextSampleNumber++) {
+        for (; nextSamplePosition < endPosition; nextSampleNumber++) {
+nextSamplePosition += Math.ceilDiv(getMaxUsedBytes(), samplePositions.length);
             samplePositions[(int) (nextSampleNumber % samplePositions.length)] = position;
         }
         segments.prepareSegment(position % capacityBytes);

@@ -1,5 +1,6 @@
 package io.shardgate.storage.cache;
 
+import io.shardgate.storage.runtime.CacheBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -55,33 +56,74 @@ public final class RecordCache {
     private final RecordIndex.Matcher matcher;
     private final CachePolicy policy;
     private final RowCodec codec;
+    private final long partBytes;
     private final Consumer<Runnable> deferredExecutor;
-    private final long maxRecordCount;
 
     /** They replace their compressed entries before any other change. A lookup must not move the records of its command. */
     private final ArrayDeque<DecodedPage> decodedPages = new ArrayDeque<>();
 
     private long decodedBytes;
+    private long lookupCount;
 
-    /** {@code deferredExecutor} runs a task on the event loop, after the current command. */
+    /**
+     * Starts with an equal part of {@code totalBytes}, which is the memory of all caches of {@code budget}.
+     *
+     * @param deferredExecutor runs a task on the event loop, after the current command
+     */
     public RecordCache(
-            long capacityBytes,
+            long totalBytes, CacheBudget budget,
             RowCodec codec,
             IntFunction<ByteBuffer> allocator,
             Worker worker,
             Consumer<Runnable> deferredExecutor) {
         this.codec = codec;
         this.deferredExecutor = deferredExecutor;
-        segments = new SegmentRing(capacityBytes, allocator, worker);
-        ring = new EntryRing(segments);
-        maxRecordCount = segments.getCapacityBytes() / MIN_BYTES_PER_RECORD;
-        index = new RecordIndex(maxRecordCount);
+        segments = new SegmentRing(totalBytes, budget, allocator, worker);
+        partBytes = Math.max(segments.getMinBytes(), segments.getTotalBytes() / budget.getMemberCount());
+        ring = new EntryRing(segments, partBytes);
+        index = new RecordIndex(segments.getTotalBytes() / MIN_BYTES_PER_RECORD);
         matcher = (address, replicaId, key) -> segments.getEntry(address).hasKey(replicaId, key);
-        policy = new CachePolicy(ring, index::getRecordCount);
+        policy = new CachePolicy(ring, Math.min(2 * partBytes, segments.getTotalBytes()), index::getRecordCount);
     }
 
+    /** Returns the size that the cache can reach if it is busy. */
     public long getCapacityBytes() {
-        return segments.getCapacityBytes();
+        return Math.max(partBytes, ring.getLimitBytes());
+    }
+
+    /** Returns the present limit, which follows the loads of the process's members. */
+    public long getLimitBytes() {
+        return ring.getLimitBytes();
+    }
+
+    SegmentRing getSegments() {
+        return segments;
+    }
+
+    long getLookupCount() {
+        return lookupCount;
+    }
+
+    /** Returns the limit at which the present content would be below the start of the eviction. */
+    long getHeldBytes() {
+        long contentBytes = Math.max(ring.getUsedBytes(), index.getRecordCount() * MIN_BYTES_PER_RECORD);
+        return Math.ceilDiv(contentBytes * RESERVE_DIVISOR, RESERVE_DIVISOR - 1) + ring.getSlackBytes();
+    }
+
+    /** Raises the limit to {@code limitBytes}, or lowers it as far as an eviction that examines {@code maxWorkBytes} allows. */
+    void approachLimit(long limitBytes, long maxWorkBytes) {
+        if (limitBytes >= ring.getLimitBytes()) {
+            ring.setLimitBytes(limitBytes);
+            return;
+        }
+        for (long workBytes = 0; getHeldBytes() > limitBytes && workBytes < maxWorkBytes; ring.removeOldestEntry()) {
+            CacheEntry oldest = ring.getOldestEntry();
+            workBytes += oldest.getEntryBytes();
+            if (!oldest.isFree()) {
+                evictOrRelocate(oldest, ring.getUsedBytes() >= ring.getMaxUsedBytes());
+            }
+        }
+        ring.setLimitBytes(Math.clamp(getHeldBytes(), limitBytes, ring.getLimitBytes()));
     }
 
     public long getUsedBytes() {
@@ -220,6 +262,7 @@ public final class RecordCache {
     }
 
     private long findAddress(int replicaId, byte[] key, long keyHash) {
+        lookupCount++;
         return index.findAddress(RowKey.mixHash(keyHash, replicaId), replicaId, key, matcher);
     }
 
@@ -265,7 +308,7 @@ public final class RecordCache {
         for (long workBytes = 0; ring.getUsedBytes() > 0; ring.removeOldestEntry()) {
             double usedShare = Math.max(
                     (double) ring.getUsedBytes() / ring.getMaxUsedBytes(),
-                    (double) index.getRecordCount() / maxRecordCount);
+                    (double) index.getRecordCount() * MIN_BYTES_PER_RECORD / ring.getLimitBytes());
             double reserveShare = (1 - usedShare) * RESERVE_DIVISOR;
             if (reserveShare > 0 && workBytes >= (1 - reserveShare) * MAX_EVICTION_WORK_RATIO * entryBytes) {
                 return;

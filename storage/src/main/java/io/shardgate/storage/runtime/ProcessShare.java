@@ -10,8 +10,10 @@ public final class ProcessShare {
     private final ProcessDescription process;
     private final int memberIndex;
     private final VolumeBudget volume;
+    private final CacheBudget cacheBudget;
 
-    private ProcessShare(ProcessDescription process, int memberIndex, VolumeBudget volume) {
+    private ProcessShare(ProcessDescription process, int memberIndex, VolumeBudget volume, CacheBudget cacheBudget) {
+this.cacheBudget = cacheBudget;
         this.process = process;
         this.memberIndex = memberIndex;
         this.volume = volume;
@@ -21,11 +23,20 @@ public final class ProcessShare {
     public static List<ProcessShare> createShares(String processId, int memberCount) {
         ProcessDescription process = new ProcessDescription(processId, memberCount, Release.VERSION);
         VolumeBudget volume = new VolumeBudget(memberCount);
-        return IntStream.range(0, memberCount).mapToObj(index -> new ProcessShare(process, index, volume)).toList();
+        CacheBudget cacheBudget = new CacheBudget(memberCount);
+        return IntStream.range(0, memberCount).mapToObj(index -> new ProcessShare(process, index, volume, cacheBudget)).toList();
     }
 
     public ProcessDescription getProcess() {
         return process;
+    }
+
+    public int getMemberIndex() {
+        return memberIndex;
+    }
+
+    public CacheBudget getCacheBudget() {
+        return cacheBudget;
     }
 
     long updateWriteBytes(long byteCount) {

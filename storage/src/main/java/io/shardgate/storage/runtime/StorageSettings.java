@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param address the advertised {@code host:port}
  * @param tailBytes limit of the writes that the stores lack, over all shards
- * @param rowCacheBytes limit of the record cache, which is off the heap
+ * @param rowCacheBytes limit of the record caches of all members of the process, which are off the heap
  * @param logCacheBytes committed entries kept in memory, and the limit of unacknowledged entries for each follower
  * @param retainedLogBytes upper limit of the log that no member or move needs; LogBudget lowers it on a small volume
  * @param pinnedLogBytes upper limit of the log that a move or a lagging follower may retain

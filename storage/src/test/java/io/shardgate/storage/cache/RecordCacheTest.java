@@ -1,5 +1,6 @@
 package io.shardgate.storage.cache;
 
+import io.shardgate.storage.runtime.CacheBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.row.Field;
@@ -155,8 +156,7 @@ class RecordCacheTest {
 
     private static RecordCache createCache(long capacityBytes) {
         return new RecordCache(
-                capacityBytes,
-                RowCodec.IDENTITY,
+capacityBytes, new CacheBudget(1), RowCodec.IDENTITY,
                 ByteBuffer::allocateDirect,
                 (allocation, callback) -> callback.accept(allocation.get()),
                 _ -> {});
