@@ -8,7 +8,6 @@ import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.RecoveryPreview;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -17,6 +16,7 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.OlderDataEditor;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -29,6 +29,8 @@ import java.util.function.Supplier;
 abstract class RecoveryFixture {
     /** The handshake of the libraries of release 0.3.0, without the options that do not concern entries. */
     static final String EARLIER_HANDSHAKE = "MULTIPLEX POOLS TRANSACTIONS SPLITS";
+
+    private static final long WRITE_BACK_MILLIS = 15_000;
 
     final Scenario scenario;
     final String key;
@@ -44,12 +46,8 @@ abstract class RecoveryFixture {
     }
 
     RecoveryFixture(ClusterSettings settings, int formatLevel) {
-        this(new Scenario(1, settings, cluster -> {
-            // A cluster starts above level 3 only if no process supports a later level than the coordinators.
-            int nodeLevel = Math.max(formatLevel, FormatLevels.UNIQUE_SEQUENCES);
-            cluster.getHosts().forEach(host -> host.setMaxFormatLevel(nodeLevel));
-            cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(formatLevel));
-        }));
+        this(new Scenario(
+                1, settings, cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel))));
     }
 
     RecoveryFixture(Scenario scenario) {
@@ -94,6 +92,23 @@ abstract class RecoveryFixture {
     final void recoverFrom(StorageHost survivor, Fault fault) {
         loseOtherDisks(survivor, fault);
         runRecovery(new RecoverGroup(survivor.getGroupId()));
+    }
+
+    /** Restarts a group with the rows that its trades would have left at format level 4. */
+    final void removeReceipts(int groupId) {
+        scenario.runForMillis(WRITE_BACK_MILLIS);
+        List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);
+        members.forEach(OlderDataEditor::flushStores);
+        members.forEach(Host::killProcess);
+        DiskImage image = members.getFirst().getImage();
+        image.listStores()
+                .forEach(storeId ->
+                        scenario.checkers.shards().forgetRows(storeId.shardId(), image.getStoreSequence(storeId)));
+        members.forEach(host -> assertThat(OlderDataEditor.removeReceipts(host.getImage()))
+                .as("the stores with flushed trades")
+                .isPositive());
+        members.forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
     }
 
     final void waitUntilStoresAreDeleted(int groupId) {

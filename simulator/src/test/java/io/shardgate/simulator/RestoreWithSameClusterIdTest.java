@@ -8,7 +8,6 @@ import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Host;
@@ -20,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The metadata of a restore by release 0.2.0, which kept the cluster ID, still refuses the directories from after the backup. */
 class RestoreWithSameClusterIdTest extends AbandonedHistoryFixture {
     RestoreWithSameClusterIdTest() {
-        super(FormatLevels.RESTART_SKIPS);
+        super(3);
     }
 
     /** After a fast clock, the later term is above the skipped range. */

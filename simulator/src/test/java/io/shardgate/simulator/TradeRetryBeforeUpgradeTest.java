@@ -2,8 +2,6 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.protocol.FoldedSequences;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -21,14 +19,14 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
     private final String trade = "SESSION NEW REQID trade TXN 3 SET " + homeKey + " 1 3 SET " + key + " traded";
 
     TradeRetryBeforeUpgradeTest() {
-        super(2, 2, FormatLevels.TRANSACTIONS);
+        super(2, 2);
     }
 
     @Test
     void tokenOfATradeRetriedAfterTheRecoveryIsRefusedWhereItsPartWasLost() {
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(survivor);
-        scenario.awaitFirst(scenario.startPipeline(trade));
+        runTradeWithoutVotes();
         recoverFrom(survivor, lag);
 
         String token =
@@ -43,7 +41,7 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
     void tokenOfALookupIsRefusedWhereThePartOfItsTradeWasLost(String commandName) {
         StorageHost survivor = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(survivor);
-        runForToken(trade);
+        runTradeWithoutVotes();
         String tokenBeforeRecovery = runForToken("SESSION NEW " + commandName + " " + homeKey + " trade");
         recoverFrom(survivor, lag);
         String currentToken = readCounter("NEW").getElement(0).getText();
@@ -54,68 +52,9 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
         assertThat(readCounter(token)).asString().startsWith("-BADTOKEN");
     }
 
-    /** A library of 0.3.0 ignores the summary, and keeps the entry that a push gives it. */
-    @Test
-    void lookupOfAnEarlierLibraryGivesItAnEntryForEachShard() {
-        runForToken(trade);
-
-        runCall(EARLIER_HANDSHAKE, "-1 1  GETREPLY " + homeKey + " trade");
-
-        assertThat(formatParticipantPushes()).isEqualTo("[[1, 0, 0]]");
-    }
-
-    /** A library of 0.3.0 sends only the entries of a token that it resumes. */
-    @Test
-    void tokenOfALookupKeepsAnEntryForEachShardThroughAMerge() {
-        runForToken(trade);
-        String writeToken = runForToken("SESSION NEW REQID plain SET " + key + " 2");
-
-        String token = runForToken("SESSION " + writeToken + " GETREPLY " + homeKey + " trade");
-
-        assertThat(List.of(
-                        token,
-                        runForToken("SESSION NEW GETREPLY " + homeKey + " trade"),
-                        scenario.runCommand("TOKENMERGE", writeToken, token).getText()))
-                .map(RecoveryFixture::getSequence)
-                .containsOnly(FoldedSequences.foldSequence(0));
-    }
-
-    /** The range of a forced recovery at this level names no cluster, like that of a restore. */
-    @Test
-    @ExpectedFailure("the trade of a session with a lost write")
-    void tradeWithoutEntriesIsRefusedAfterALostWriteOnItsParticipant() {
-        loseWrite(() -> runCall(EARLIER_HANDSHAKE, "-1 0 lost INCR " + key).toString());
-
-        assertThat(runCall(EARLIER_HANDSHAKE, "-1 0 trade TXN 2 INCR " + homeKey + " 2 INCR " + key)
-                        .getElement(2))
-                .as("the trade of a session with a lost write")
-                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
-    }
-
-    /** A library of 0.3.0 ignores the pushed entry of a shard for which it has one, and folds its own. */
-    @Test
-    @ExpectedFailure("the read of a lost part after GETREPLY")
-    void lostPartIsRefusedAfterGetReplyWithAnExistingEntry() {
-        loseWrite(() -> runForToken(trade));
-        Reply firstRead = runCall(EARLIER_HANDSHAKE, "-1 0  GET " + key);
-        assertThat(firstRead.getElement(2).isNull()).as("the part is lost").isTrue();
-
-        Reply lookup = runCall(EARLIER_HANDSHAKE, "-1 1  GETREPLY " + homeKey + " trade")
-                .getElement(2);
-        if (lookup.hasErrorPrefix("BADTOKEN")) {
-            return;
-        }
-
-        assertThat(lookup.toString()).contains("[1, [OK, OK]]");
-        long entry = FoldedSequences.foldSequence(getNewEntry(firstRead));
-        assertThat(runCall(EARLIER_HANDSHAKE, entry + " 1  GET " + key).getElement(2))
-                .as("the read of a lost part after GETREPLY")
-                .matches(reply -> reply.hasErrorPrefix("BADTOKEN"));
-    }
-
     @Test
     void tokenOfTheLookupOfAnotherWriteStaysValid() {
-        runForToken(trade);
+        runTradeWithoutVotes();
         runForToken("SESSION NEW REQID plain SET " + homeKey + " 2");
         scenario.runForMillis(2_000);
         recoverFrom(scenario.getAsyncFollower(0), () -> {});
@@ -148,9 +87,14 @@ class TradeRetryBeforeUpgradeTest extends RecoveryFixture {
     @ExpectedFailure("BADTOKEN")
     void tokenOfATradeThatBeganAndWasRetriedAfterTheRecoveryStaysValid() {
         recoverFrom(scenario.getAsyncFollower(0), () -> {});
-        runForToken(trade);
+        runTradeWithoutVotes();
 
         assertThat(readValue(runForToken(trade))).isEqualTo("traded");
+    }
+
+    private void runTradeWithoutVotes() {
+        runForToken(trade);
+        removeReceipts(1);
     }
 
     private String runForToken(String command) {
