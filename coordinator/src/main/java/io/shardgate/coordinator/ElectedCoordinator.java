@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.coordinator.admin.StopReservations;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CertificateRegistry;
@@ -161,7 +162,7 @@ final class ElectedCoordinator {
                         state,
                         supervisors,
                         new CoordinatorStopCheck(context, store, coordinators, certificates, mesh),
-                        new StopCheck(context, certificates, reachability)),
+                        new StopCheck(context, certificates, reachability), new StopReservations(context, stored.stopReservations())),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new DisputeCommands(state),
                 new MoveCommands(state, tracker, scheduler),

@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.codec.FormatLevels;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 

@@ -27,13 +27,15 @@ public final class MaintenanceCommands {
     private final ClusterState state;
     private final GroupSupervisors supervisors;
     private final StopCheck stopCheck;
+    private final StopReservations reservations;
     private final CoordinatorStopCheck coordinatorStopCheck;
 
     public MaintenanceCommands(
             ClusterState state,
             GroupSupervisors supervisors,
             CoordinatorStopCheck coordinatorStopCheck,
-            StopCheck stopCheck) {
+            StopCheck stopCheck, StopReservations reservations) {
+this.reservations = reservations;
 
         this.state = state;
         this.supervisors = supervisors;
@@ -97,6 +99,7 @@ public final class MaintenanceCommands {
         if (!groupsByMemberId.isEmpty()) {
             List<Integer> unconfirmedIds = new ArrayList<>();
             for (Map.Entry<String, Group> member : groupsByMemberId.entrySet()) {
+                reservations.requireUnreserved(member.getValue(), member.getKey());
                 if (!stopCheck.confirmStop(requestId, member.getValue(), member.getKey())) {
                     unconfirmedIds.add(member.getValue().id);
                 }
@@ -105,10 +108,13 @@ public final class MaintenanceCommands {
                 return new Pending("the other members of groupId=" + unconfirmedIds.getFirst()
                         + " have not synced a new log entry and heard each other yet");
             }
+            groupsByMemberId.forEach((memberId, group) -> reservations.reserveStop(group, memberId, command.reserveMillis()));
         } else if (coordinatorStopCheck.listRunningIds().contains(nodeId)) {
+            reservations.requireUnreserved(null, nodeId);
             if (!coordinatorStopCheck.confirmStop(requestId, nodeId)) {
                 return new Pending("the other coordinators have not reported their disks yet");
             }
+            reservations.reserveStop(null, nodeId, command.reserveMillis());
         } else if (!state.getNodes().containsKey(nodeId)) {
             throw new AdminCommandException("nodeId=" + nodeId + " is not a storage node or a running coordinator");
         }

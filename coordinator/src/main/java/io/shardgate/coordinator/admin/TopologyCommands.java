@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.core.codec.FormatLevels;
 import java.util.Optional;
 import java.util.Set;
 import static java.util.Objects.requireNonNull;

@@ -31,6 +31,7 @@ public record StoredMetadata(
         List<AppointmentsRecord> appointments,
         List<LostRangesRecord> lostRanges,
         List<PrimaryPinRecord> primaryPins,
+        List<StopReservationRecord> stopReservations,
         ReceiptHoldRecord receiptHold,
         PoolsRecord pools,
         BackupSettings backup,
@@ -54,6 +55,7 @@ public record StoredMetadata(
                     ShardRecord,
                     MoveRecord,
                     PrimaryPinRecord,
+ StopReservationRecord,
                     ShardPins.ShardPinRecord,
                     SplitSwitches.SplitSwitchRecord,
                     RequestLog.RequestRecord,
@@ -85,6 +87,7 @@ public record StoredMetadata(
         List<RequestLog.RequestRecord> requests = new ArrayList<>();
         List<CoordinatorNamesRecord.CoordinatorName> coordinatorNames = List.of();
         List<PrimaryPinRecord> primaryPins = new ArrayList<>();
+        List<StopReservationRecord> stopReservations = new ArrayList<>();
         List<AppointmentsRecord> appointments = new ArrayList<>();
         List<LostRangesRecord> lostRanges = new ArrayList<>();
         for (Map.Entry<String, byte[]> pair : new TreeMap<>(contents).entrySet()) {
@@ -104,6 +107,7 @@ public record StoredMetadata(
                 case SplitSwitches.SplitSwitchRecord entry -> splitSwitches.add(entry);
                 case RequestLog.RequestRecord entry -> requests.add(entry);
                 case PrimaryPinRecord entry -> primaryPins.add(entry);
+                case StopReservationRecord entry -> stopReservations.add(entry);
                 case AppointmentsRecord entry -> appointments.add(entry);
                 case LostRangesRecord entry -> lostRanges.add(entry);
             }
@@ -120,6 +124,7 @@ public record StoredMetadata(
                 appointments,
                 lostRanges,
                 primaryPins,
+ stopReservations,
                 receiptHold,
                 pools,
                 backup.settings(),

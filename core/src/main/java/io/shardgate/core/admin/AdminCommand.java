@@ -158,9 +158,17 @@ public sealed interface AdminCommand {
     @Tag(450)
     record ResolveShard(@Tag(1) int shardId, @Tag(2) String keptNodeId) implements AdminCommand {}
 
-    /** Succeeds if stopping the storage node or coordinator is safe now, and otherwise fails with the reason. */
+    /**
+     * Succeeds if stopping the process of the storage node or coordinator is safe now, and otherwise fails with the reason.
+     *
+     * @param reserveMillis after a success, the other members of its groups fail the check for this long
+     */
     @Tag(10)
-    record CheckStop(@Tag(1) String nodeId) implements AdminCommand {}
+    record CheckStop(@Tag(1) String nodeId, @Tag(2) long reserveMillis) implements AdminCommand {
+        public CheckStop(String nodeId) {
+            this(nodeId, 0);
+        }
+    }
 
     /**
      * Starts a move and returns {@link AdminResult.Move}; follow it with {@link AwaitMove}. It is pending until the source

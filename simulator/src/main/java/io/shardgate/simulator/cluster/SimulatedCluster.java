@@ -83,7 +83,7 @@ public final class SimulatedCluster {
             groups.add(new ArrayList<>());
             for (int index = 0; index < MEMBER_COUNT; index++) {
                 if (groupId > 0 && groupId < settings.membersPerProcess()) {
-                    addMember(groupId, groups.getFirst().get(index).sharedProcess);
+                    addSibling(groupId, groups.getFirst().get(index));
                 } else {
                     addStorageHost(groupId);
                 }
@@ -105,6 +105,13 @@ public final class SimulatedCluster {
     /** Adds a stopped host with an empty disk, which can replace a member of {@code groupId}. */
     public StorageHost addStorageHost(int groupId) {
         return addMember(groupId, new SharedProcess("storage-" + groupId + "-" + groups.get(groupId).size()));
+    }
+
+    /** Like {@link #addStorageHost}, for a further member in the stopped process of {@code member}. */
+    public StorageHost addSibling(int groupId, StorageHost member) {
+        StorageHost sibling = addMember(groupId, member.sharedProcess);
+        sibling.changeAddress(member.getAddress() + sibling.listProcessMembers().size());
+        return sibling;
     }
 
     private StorageHost addMember(int groupId, SharedProcess process) {
