@@ -87,6 +87,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Adding a pool without hiding a key](pool-catalog.md)
 - [Shards that follow a region](regions.md)
 - [Zones and spares](zones-and-spares.md)
+- [Several members in a storage process](shared-processes.md)
 - [Growth by load](growth-by-load.md)
 - [The coordinator at 1,200 nodes](coordinator-load.md)
 

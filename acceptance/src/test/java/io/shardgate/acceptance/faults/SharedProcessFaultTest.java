@@ -1,5 +1,7 @@
 package io.shardgate.acceptance.faults;
 
+import io.shardgate.acceptance.fixture.RunningCommand;
+import java.util.Collections;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +33,9 @@ class SharedProcessFaultTest {
             JsonNode status = cluster.getStatus();
             assertThat(status.get("groups").findValuesAsString("shardCount")).containsExactly("2", "2", "2");
             assertThat(status.get("nodes").findValuesAsString("process")).hasSize(9).isSubsetOf(PROCESS_IDS);
-            assertThat(cluster.readPage("storage-0-1", "/metrics")).contains("shardgate_is_verified{member=\"storage-0-1/2\"} 1");
+            String version = runProgram(RunningCommand.LAUNCHER, "--version").assertSuccess().stdout().strip().replace("shardgate ", "");
+            cluster.waitForStatus(current -> current.findValuesAsString("version").equals(Collections.nCopies(13, version)));
+            assertThat(cluster.readPage("storage-0-1", "/metrics")).contains("shardgate_build_info{version=\"" + version + "\"} 1", "shardgate_is_verified{member=\"storage-0-1/2\"} 1");
 
             cluster.killNode("storage-0-0");
             load.waitForAnswers();

@@ -1,0 +1,36 @@
+# Several members in a storage process
+
+A member orders its group's requests on one event loop. On separate machines, the primary's loop was at 99% while its machine was two thirds idle.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Several ordinary members in one process | Built. No invariant changes, because a member keeps its own loop, log, sockets and continuity record. |
+| Slots on several loops in front of one log | Not built. The check of the epoch and the append would no longer be one event. |
+| A log for each shard | Not built. Terms, member lists and recovery would all become per shard. |
+| Several processes on one machine | Works since the first release. Each has its own JVM and cache, counts the same free space, and cannot link another's files. |
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a coordinator know a member's process? | From its heartbeat, or from the form `ID/i` if it has heard none since its election | A field in the member list, which every release must decode equally. `ID.i` would take nodes that are named after their IP addresses for one process. |
+| What does damage to one log restart? | All components, with only that member quarantined | Restarting one member. The shared lanes would have to tell whose tasks still run. |
+| The record cache | One pool of segments, and a limit for each member that follows its load | Equal parts, which leave a hot shard a tenth of the memory. One cache for all, which needs locks on every lookup. |
+| Tail, log cache and request memory | Those of a process with an equal part of the memory | Lending them. They bound queues, and a larger queue does not help a busy member. |
+| The heap | As for one member, as a soft limit. The hard limit is 288 MiB higher for each further member. | Committing that, which makes an empty member expensive. |
+| Primaries | Balanced over machines first. A switchover between zones must not unbalance those. | Zones first: with balanced zones, no single switchover could then relieve a machine. |
+
+## The cache's limits
+
+Each member reports what its cache holds, and its lookups with a half-life of 10 s. Its weight is 1 from a sixteenth of the busiest member's lookups, and falls to 1/16 below that.
+Its limit is the largest at which every other member still gets its weighted part, or 4/3 of what it holds if that is less. A member takes memory only after its holder has
+released it, and a holder evicts by its ordinary policy, 512 KiB of the ring each millisecond.
+
+## What sharing a process broke
+
+- POSIX releases a process's lock when any descriptor of the file closes. A starting member reads the other continuity records, which would have unlocked those of its siblings.
+- The advice to empty a removed member's directory would have deleted the other members too, on all three machines. It now names the subdirectory.
+- Release 0.4.0 runs only the first member of a directory, so the others join no group below format level 6.
+- With one process down, ten of its members counted as a mass outage, and no spare replaced them.
