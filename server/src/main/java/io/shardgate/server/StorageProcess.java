@@ -7,7 +7,6 @@ import io.shardgate.disk.FileDisk;
 import io.shardgate.disk.SharedVolume;
 import io.shardgate.disk.store.NativeLibrary;
 import io.shardgate.storage.runtime.ProcessShare;
-import io.shardgate.transport.BackgroundAffinity;
 import io.shardgate.transport.Deadline;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Service;
@@ -102,7 +101,6 @@ public final class StorageProcess extends ServerProcess {
                 watchdog,
                 ProcessShare.createShares(settings.process().nodeId(), slots.size()));
         watchdog.watchWorkers(resources.workers());
-        addResource(BackgroundAffinity.startUpdates());
         List<StorageMember> created = slots.stream().map(slot -> createMember(slot, disks.get(slot.index))).toList();
         watchdog.finishOpening();
         startMembers(created, resources);

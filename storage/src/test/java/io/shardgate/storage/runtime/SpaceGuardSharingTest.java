@@ -25,7 +25,7 @@ class SpaceGuardSharingTest {
 
     @Test
     void copyWaitsForTheSpaceThatAnotherMemberHasClaimed() {
-        CheckpointLocation checkpoint = new CheckpointLocation("source:1", 1, 1, SIX_GIGABYTES, "source");
+        CheckpointLocation checkpoint = new CheckpointLocation("source:1", "1", 1, SIX_GIGABYTES, "source");
 
         assertThat(guards.getFirst().startCopy(checkpoint, 0, null).getState()).isEqualTo(CheckpointCopy.State.RUNNING);
         assertThat(guards.getLast().startCopy(checkpoint, 0, null).getState()).isEqualTo(CheckpointCopy.State.FAILED);
