@@ -1,7 +1,7 @@
 package io.shardgate.cli;
 
-import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.JvmOptions;
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.CliException;
@@ -28,7 +28,10 @@ public final class JvmOptionsPrinter {
         ResourceOptions options = new ResourceOptions();
         MembersOption members = new MembersOption();
         try {
-            new CommandLine(options).addMixin("members", members).setUnmatchedArgumentsAllowed(true).parseArgs(arguments);
+            new CommandLine(options)
+                    .addMixin("members", members)
+                    .setUnmatchedArgumentsAllowed(true)
+                    .parseArgs(arguments);
             return JvmOptions.listServerOptions(role, options.resolveResources(role, members.getMemberCount()));
         } catch (CommandLine.ParameterException | CliException exception) {
             // The command itself reports the invalid option.

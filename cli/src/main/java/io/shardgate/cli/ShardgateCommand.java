@@ -1,6 +1,5 @@
 package io.shardgate.cli;
 
-import io.shardgate.core.runtime.Release;
 import io.shardgate.bench.ByteSize;
 import io.shardgate.cli.admin.BackupCommand;
 import io.shardgate.cli.admin.BalancerCommand;
@@ -25,6 +24,7 @@ import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.codec.UnsupportedFormatException;
+import io.shardgate.core.runtime.Release;
 import io.shardgate.transport.HostNames;
 import io.shardgate.transport.HostPort;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.coordinator.admin.StopReservations;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CertificateRegistry;
@@ -16,6 +15,7 @@ import io.shardgate.coordinator.admin.RecoveryCommands;
 import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.admin.StatusBuilder;
 import io.shardgate.coordinator.admin.StopCheck;
+import io.shardgate.coordinator.admin.StopReservations;
 import io.shardgate.coordinator.admin.TopologyCommands;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
@@ -162,7 +162,8 @@ final class ElectedCoordinator {
                         state,
                         supervisors,
                         new CoordinatorStopCheck(context, store, coordinators, certificates, mesh),
-                        new StopCheck(context, certificates, reachability), new StopReservations(context, stored.stopReservations())),
+                        new StopCheck(context, certificates, reachability),
+                        new StopReservations(context, stored.stopReservations())),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new DisputeCommands(state),
                 new MoveCommands(state, tracker, scheduler),

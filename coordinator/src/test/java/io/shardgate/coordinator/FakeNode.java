@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.CommitProbe;
@@ -28,6 +27,7 @@ import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.Comparator;
 import java.util.List;
@@ -161,7 +161,9 @@ final class FakeNode extends RecordingPeer {
                 shardBaseIndex,
                 FormatLevels.MAX_SUPPORTED,
                 0,
-                0, List.of(), process));
+                0,
+                List.of(),
+                process));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.shardgate.disk;
 
-import io.shardgate.disk.store.StoreEngine;
-import java.util.List;
 import static io.shardgate.core.runtime.ByteSizes.formatSize;
 
 import io.shardgate.core.disk.DescriptorUsage;
@@ -9,10 +7,12 @@ import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.disk.store.StoreEngine;
 import io.shardgate.disk.transfer.DescriptorBudget;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Measures the volume's space and the process's file descriptors on a background thread, because statfs can block. It adapts

@@ -66,8 +66,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     private volatile @Nullable SegmentedLog log;
     private volatile @Nullable TransferService transferService;
 
-    private FileDisk(DiskSettings settings, DataDirectory dataDirectory, FileDeleter deleter, SharedVolume volume, boolean ownsVolume) throws IOException {
-ownVolume = ownsVolume ? volume : null;
+    private FileDisk(
+            DiskSettings settings,
+            DataDirectory dataDirectory,
+            FileDeleter deleter,
+            SharedVolume volume,
+            boolean ownsVolume)
+            throws IOException {
+        ownVolume = ownsVolume ? volume : null;
         this.dataDirectory = dataDirectory;
         this.deleter = deleter;
         directoryBirthTimeNanos = dataDirectory.readBirthTimeNanos();
@@ -375,7 +381,9 @@ ownVolume = ownsVolume ? volume : null;
 
     private void closeFiles() throws IOException {
         guard.waitForCalls();
-        try (deleter; ownVolume; stores) {
+        try (deleter;
+                ownVolume;
+                stores) {
             for (ContinuityFile file : continuityFilesByDiskId.values()) {
                 file.close();
             }

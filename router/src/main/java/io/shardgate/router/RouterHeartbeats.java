@@ -1,11 +1,11 @@
 package io.shardgate.router;
 
-import io.shardgate.core.runtime.Release;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.Release;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -42,8 +42,8 @@ public final class RouterHeartbeats {
         for (String address : environment.getCoordinatorAddresses(coordinatorAddresses)) {
             Peer coordinator = environment.getCoordinatorPeer(address);
             if (coordinator.isWritable()) {
-                coordinator.sendMessage(
-                        new RouterHeartbeat(environment.getNodeId(), isStopping, problemSupplier.get(), Release.VERSION));
+                coordinator.sendMessage(new RouterHeartbeat(
+                        environment.getNodeId(), isStopping, problemSupplier.get(), Release.VERSION));
             }
         }
     }

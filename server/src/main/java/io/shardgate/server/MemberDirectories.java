@@ -59,9 +59,11 @@ public final class MemberDirectories {
             }
         }
         if (!omittedDirectories.isEmpty()) {
-            throw new IllegalArgumentException("--members is " + memberCount + ", but the members in " + omittedDirectories
-                    + " have data. Start with --members " + requiredCount + ". To remove a member, first remove its group or"
-                    + " replace it, and delete its directory once 'status' advises that");
+            throw new IllegalArgumentException(
+                    "--members is " + memberCount + ", but the members in " + omittedDirectories
+                            + " have data. Start with --members " + requiredCount
+                            + ". To remove a member, first remove its group or"
+                            + " replace it, and delete its directory once 'status' advises that");
         }
     }
 
@@ -75,8 +77,10 @@ public final class MemberDirectories {
     /** A member that is blank after damage may have the last copy of a shard in its quarantine. */
     private static boolean hasData(Path directory) throws IOException {
         Path storeDirectory = directory.resolve("live/stores");
-        return (Files.exists(storeDirectory) && !DurableFiles.listDirectory(storeDirectory).isEmpty())
-                || DurableFiles.listDirectory(directory).stream().anyMatch(path -> String.valueOf(path.getFileName()).startsWith("quarantine-"))
+        return (Files.exists(storeDirectory)
+                        && !DurableFiles.listDirectory(storeDirectory).isEmpty())
+                || DurableFiles.listDirectory(directory).stream()
+                        .anyMatch(path -> String.valueOf(path.getFileName()).startsWith("quarantine-"))
                 || readMember(directory) != null;
     }
 }

@@ -68,11 +68,13 @@ final class MemberSlot {
         }
         if (++quarantineCount > MAXIMUM_QUARANTINE_COUNT) {
             throw new IllegalStateException(
-                    "dataDirectory=" + diskSettings.dataDirectory() + " was damaged " + quarantineCount + " times", corruption);
+                    "dataDirectory=" + diskSettings.dataDirectory() + " was damaged " + quarantineCount + " times",
+                    corruption);
         }
         Path quarantineDirectory;
         try (FileDisk disk = FileDisk.openDisk(diskSettings)) {
-            quarantineDirectory = disk.quarantineFiles(StoreLineage.createNodeReason(disk::readStateFile, String.valueOf(corruption)));
+            quarantineDirectory = disk.quarantineFiles(
+                    StoreLineage.createNodeReason(disk::readStateFile, String.valueOf(corruption)));
         }
         LOGGER.error("Moved damaged data to {}; restarting as a blank member", quarantineDirectory, corruption);
     }

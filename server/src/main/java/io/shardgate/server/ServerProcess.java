@@ -1,17 +1,14 @@
 package io.shardgate.server;
 
-import io.shardgate.core.runtime.Metrics;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import io.shardgate.core.runtime.Release;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MapMessage.CertificateReport;
 import io.shardgate.core.runtime.ClusterDiscardedException;
+import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.runtime.Release;
 import io.shardgate.core.topology.Location;
 import io.shardgate.storage.log.ControlEntry;
-import io.shardgate.transport.Deadline;
 import io.shardgate.transport.LinkFaultAgent;
 import io.shardgate.transport.MessageSamples;
 import io.shardgate.transport.NettyEnvironment;
@@ -27,11 +24,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +80,13 @@ public abstract class ServerProcess implements AutoCloseable {
             HttpServer server = new HttpServer(settings.getHttpAddress(), settings.createTransportSettings(), registry);
             httpServer = addResource(server);
             startLinkFaultAgent(identity);
-            registry.createMetrics(Runnable::run).registerGauge("shardgate_build_info", "1, with the release as a label", () -> 1, "version", Release.VERSION);
+            registry.createMetrics(Runnable::run)
+                    .registerGauge(
+                            "shardgate_build_info",
+                            "1, with the release as a label",
+                            () -> 1,
+                            "version",
+                            Release.VERSION);
             monitorCertificate();
             startComponents(server);
             codecWarmUp.join();
@@ -108,8 +111,9 @@ public abstract class ServerProcess implements AutoCloseable {
     /** Does nothing unless link faults are enabled. */
     final void startLinkFaultAgent(ProcessIdentity affectedIdentity) {
         if (settings.areLinkFaultsEnabled()) {
-        NettyEnvironment environment = createAgentEnvironment("link-faults");
-        environment.startStateMachine(() -> new LinkFaultAgent(environment, affectedIdentity, settings.coordinatorAddresses()));
+            NettyEnvironment environment = createAgentEnvironment("link-faults");
+            environment.startStateMachine(
+                    () -> new LinkFaultAgent(environment, affectedIdentity, settings.coordinatorAddresses()));
         }
     }
 
@@ -170,7 +174,12 @@ public abstract class ServerProcess implements AutoCloseable {
     }
 
     /** Creates an environment for one of several nodes in the process. */
-    final NettyEnvironment createEnvironment(String name, ProcessIdentity nodeIdentity, Service service, Consumer<Throwable> failureHandler, String... metricLabels) {
+    final NettyEnvironment createEnvironment(
+            String name,
+            ProcessIdentity nodeIdentity,
+            Service service,
+            Consumer<Throwable> failureHandler,
+            String... metricLabels) {
         NettyEnvironment environment = addResource(new NettyEnvironment(
                 name,
                 nodeIdentity,

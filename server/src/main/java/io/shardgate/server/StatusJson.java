@@ -68,7 +68,11 @@ public final class StatusJson {
     }
 
     private static ObjectNode toJson(ProcessStatus process) {
-        return JsonMapper.shared().createObjectNode().put("id", process.id()).put("running", process.isRunning()).put("version", convertEmptyToNull(process.version()));
+        return JsonMapper.shared()
+                .createObjectNode()
+                .put("id", process.id())
+                .put("running", process.isRunning())
+                .put("version", convertEmptyToNull(process.version()));
     }
 
     public static ObjectNode toJson(BalancerStatus balancer) {
@@ -106,7 +110,9 @@ public final class StatusJson {
         return JsonMapper.shared()
                 .createObjectNode()
                 .put("id", node.nodeId())
-                .put("process", node.processId().isEmpty() ? node.nodeId() : node.processId()).put("version", convertEmptyToNull(node.version())).put("address", node.address())
+                .put("process", node.processId().isEmpty() ? node.nodeId() : node.processId())
+                .put("version", convertEmptyToNull(node.version()))
+                .put("address", node.address())
                 .put("zone", convertEmptyToNull(node.location().zone()))
                 .put("region", convertEmptyToNull(node.location().region()))
                 .put("maxFormatLevel", node.maxFormatLevel())

@@ -11,7 +11,6 @@ import io.shardgate.transport.Deadline;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.StallReporter;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -62,7 +61,8 @@ final class StorageMember {
 
     private void startStateMachines(NodeResources resources) {
         HostPort listenAddress = settings.getListenAddress(slot.index);
-        transferEnvironment.startStateMachine(() -> disk.createTransferService(transferEnvironment, transferEnvironment));
+        transferEnvironment.startStateMachine(
+                () -> disk.createTransferService(transferEnvironment, transferEnvironment));
         transferEnvironment.startListener(listenAddress.addPortOffset(FileDisk.TRANSFER_PORT_OFFSET));
         environment.shareWorkers(resources.workers());
         environment.prioritizeThreads(WorkerLane.LOG);
@@ -74,9 +74,15 @@ final class StorageMember {
                 resources.shares().get(slot.index),
                 new ObjectStores(),
                 new ProcessClock(environment)));
-        slot.inheritIncarnations(environment.callAsync(startedNode::getStatus).join().continuityId());
+        slot.inheritIncarnations(
+                environment.callAsync(startedNode::getStatus).join().continuityId());
         environment.startListener(listenAddress);
-        new StallReporter(transferEnvironment, environment, slot.nodeId, settings.process().coordinatorAddresses()).startReports();
+        new StallReporter(
+                        transferEnvironment,
+                        environment,
+                        slot.nodeId,
+                        settings.process().coordinatorAddresses())
+                .startReports();
         node = startedNode;
     }
 
@@ -97,7 +103,10 @@ final class StorageMember {
 
     /** The new primary's appointment may need this member's answer to the fence, so stepping down is not enough. */
     boolean waitForHandover(Deadline deadline) {
-        return waitUntil(current -> !current.isPrimary() && (!wasPrimaryAtShutdown || current.getStatus().route() != null), deadline);
+        return waitUntil(
+                current -> !current.isPrimary()
+                        && (!wasPrimaryAtShutdown || current.getStatus().route() != null),
+                deadline);
     }
 
     void requestFlush() {

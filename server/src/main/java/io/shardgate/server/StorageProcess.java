@@ -58,7 +58,9 @@ public final class StorageProcess extends ServerProcess {
     private int reopeningCount;
 
     private StorageProcess(StorageProcessSettings settings) {
-        super(settings.process(), LearnedCoordinators.locateInDataDirectory(settings.dataDirectory(), settings.process()));
+        super(
+                settings.process(),
+                LearnedCoordinators.locateInDataDirectory(settings.dataDirectory(), settings.process()));
         this.settings = settings;
         slots = IntStream.range(0, settings.memberCount())
                 .mapToObj(index -> new MemberSlot(settings, index, getIdentity(), getAddressWriter()))
@@ -69,7 +71,8 @@ public final class StorageProcess extends ServerProcess {
         try {
             MemberDirectories.checkDirectories(settings.dataDirectory(), settings.memberCount());
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the members in dataDirectory=" + settings.dataDirectory() + ": " + e, e);
+            throw new UncheckedIOException(
+                    "cannot read the members in dataDirectory=" + settings.dataDirectory() + ": " + e, e);
         }
         StorageProcess process = new StorageProcess(settings);
         process.startOrQuarantine();
@@ -93,20 +96,26 @@ public final class StorageProcess extends ServerProcess {
         Thread.ofPlatform().daemon().name("warm-up-engine").start(EngineWarmUp::executeSamples);
         StorageWatchdog watchdog = addResource(new StorageWatchdog(this::handleFailure));
         NativeLibrary.loadForNode(settings.dataDirectory());
-        SharedVolume volume = addResource(SharedVolume.openVolume(settings.dataDirectory(), settings.getDiskMemoryBytes(), slots.size()));
-        List<FileDisk> disks = slots.stream().map(slot -> openDisk(slot, volume, watchdog)).toList();
+        SharedVolume volume = addResource(
+                SharedVolume.openVolume(settings.dataDirectory(), settings.getDiskMemoryBytes(), slots.size()));
+        List<FileDisk> disks =
+                slots.stream().map(slot -> openDisk(slot, volume, watchdog)).toList();
         volume.checkCapacity(disks);
         NodeResources resources = new NodeResources(
                 addResource(new SharedWorkers("storage", slots.size())),
                 watchdog,
                 ProcessShare.createShares(settings.process().nodeId(), slots.size()));
         watchdog.watchWorkers(resources.workers());
-        List<StorageMember> created = slots.stream().map(slot -> createMember(slot, disks.get(slot.index))).toList();
+        List<StorageMember> created = slots.stream()
+                .map(slot -> createMember(slot, disks.get(slot.index)))
+                .toList();
         watchdog.finishOpening();
         startMembers(created, resources);
         httpServer.setReadinessCheck(() -> created.stream()
                 .map(StorageMember::checkReadiness)
-                .reduce(CompletableFuture.completedFuture(true), (left, right) -> left.thenCombine(right, Boolean::logicalAnd)));
+                .reduce(
+                        CompletableFuture.completedFuture(true),
+                        (left, right) -> left.thenCombine(right, Boolean::logicalAnd)));
         members = created;
     }
 
@@ -128,13 +137,18 @@ public final class StorageProcess extends ServerProcess {
             slot.recordFailure(cause);
             handleFailure(cause);
         };
-        NettyEnvironment transferEnvironment = createEnvironment("transfer" + suffix, slot.identity, Service.TRANSFER, failureHandler, labels);
+        NettyEnvironment transferEnvironment =
+                createEnvironment("transfer" + suffix, slot.identity, Service.TRANSFER, failureHandler, labels);
         if (slot.index == 0) {
             registerDiskGauges(createMetrics(transferEnvironment));
         } else {
             startLinkFaultAgent(slot.identity);
         }
-        return new StorageMember(settings, slot, disk, transferEnvironment,
+        return new StorageMember(
+                settings,
+                slot,
+                disk,
+                transferEnvironment,
                 createEnvironment("storage" + suffix, slot.identity, Service.STORAGE, failureHandler, labels));
     }
 
@@ -150,7 +164,8 @@ public final class StorageProcess extends ServerProcess {
                     firstFailure.compareAndSet(null, e);
                 }
             };
-            starts.add(CompletableFuture.runAsync(start, Thread.ofPlatform().daemon().name("start-member")::start));
+            starts.add(CompletableFuture.runAsync(
+                    start, Thread.ofPlatform().daemon().name("start-member")::start));
         }
         starts.forEach(CompletableFuture::join);
         RuntimeException failure = firstFailure.get();
@@ -162,8 +177,12 @@ public final class StorageProcess extends ServerProcess {
     /** The gauges query the file system, so {@code metrics} must not be those of a storage event loop. */
     private void registerDiskGauges(Metrics metrics) {
         File directory = settings.dataDirectory().toFile();
-        metrics.registerGauge("shardgate_disk_free_bytes", "Usable space of the data directory's file system", directory::getUsableSpace);
-        metrics.registerGauge("shardgate_disk_size_bytes", "Size of the data directory's file system", directory::getTotalSpace);
+        metrics.registerGauge(
+                "shardgate_disk_free_bytes",
+                "Usable space of the data directory's file system",
+                directory::getUsableSpace);
+        metrics.registerGauge(
+                "shardgate_disk_size_bytes", "Size of the data directory's file system", directory::getTotalSpace);
     }
 
     @Override
@@ -180,7 +199,10 @@ public final class StorageProcess extends ServerProcess {
     }
 
     private void startRestartThread(String name, Runnable restart) {
-        Thread.ofPlatform().name(name).uncaughtExceptionHandler((_, restartFailure) -> super.handleFailure(restartFailure)).start(restart);
+        Thread.ofPlatform()
+                .name(name)
+                .uncaughtExceptionHandler((_, restartFailure) -> super.handleFailure(restartFailure))
+                .start(restart);
     }
 
     /** Neither the JDK nor RocksDB's background errors expose the error number. */
@@ -242,14 +264,20 @@ public final class StorageProcess extends ServerProcess {
         Deadline handoverDeadline = new Deadline(HANDOVER_TIMEOUT, POLL_INTERVAL);
         for (StorageMember member : members) {
             if (!member.waitForHandover(handoverDeadline)) {
-                LOGGER.warn("Stopping {} although no other member became primary within {} s", member.getNodeId(), HANDOVER_TIMEOUT.toSeconds());
+                LOGGER.warn(
+                        "Stopping {} although no other member became primary within {} s",
+                        member.getNodeId(),
+                        HANDOVER_TIMEOUT.toSeconds());
             }
         }
         members.forEach(StorageMember::requestFlush);
         Deadline flushDeadline = new Deadline(FLUSH_TIMEOUT, POLL_INTERVAL);
         for (StorageMember member : members) {
             if (!member.waitForFlush(flushDeadline)) {
-                LOGGER.warn("The stores of {} were not flushed within {} s, so the next start replays the log", member.getNodeId(), FLUSH_TIMEOUT.toSeconds());
+                LOGGER.warn(
+                        "The stores of {} were not flushed within {} s, so the next start replays the log",
+                        member.getNodeId(),
+                        FLUSH_TIMEOUT.toSeconds());
             }
         }
     }

@@ -1,15 +1,15 @@
 package io.shardgate.server;
 
-import java.util.List;
-import io.shardgate.transport.Ports;
-import io.shardgate.transport.HostPort;
-import io.shardgate.disk.FileDisk;
-import io.shardgate.disk.DiskSettings;
 import io.shardgate.core.topology.MemberIds;
+import io.shardgate.disk.DiskSettings;
+import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.runtime.StorageSettings;
+import io.shardgate.transport.HostPort;
+import io.shardgate.transport.Ports;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** The configuration of a storage process, and the division of its memory (journal/native-memory.md). */
 public record StorageProcessSettings(
@@ -18,11 +18,12 @@ public record StorageProcessSettings(
         Duration requestIdRetention,
         boolean isFaultInjectionEnabled,
         ScrubSettings scrub,
-        Duration thirdCopyInterval, int memberCount) {
- public static final int MAX_MEMBER_COUNT = 64;
+        Duration thirdCopyInterval,
+        int memberCount) {
+    public static final int MAX_MEMBER_COUNT = 64;
 
- /** Member i starts at the port {@code 3 * i} after the first one. Only the first member uses its second port, for HTTP. */
- public static final int PORTS_PER_MEMBER = 3;
+    /** Member i starts at the port {@code 3 * i} after the first one. Only the first member uses its second port, for HTTP. */
+    public static final int PORTS_PER_MEMBER = 3;
 
     public static final Duration DEFAULT_REQUEST_ID_RETENTION = Duration.ofHours(1);
 
@@ -50,8 +51,8 @@ public record StorageProcessSettings(
         }
         for (HostPort address : List.of(process.listenAddress(), process.advertisedAddress())) {
             if (address.port() + PORTS_PER_MEMBER * memberCount - 1 > Ports.MAX_PORT) {
-                throw new IllegalArgumentException("--members is " + memberCount + ", which needs " + PORTS_PER_MEMBER * memberCount
-                        + " consecutive ports from address=" + address);
+                throw new IllegalArgumentException("--members is " + memberCount + ", which needs "
+                        + PORTS_PER_MEMBER * memberCount + " consecutive ports from address=" + address);
             }
         }
         process.requireClusterSecretUnlessLoopback();
@@ -61,12 +62,20 @@ public record StorageProcessSettings(
     /** Uses one member, the default schedule of the scrub, and no batching of the third copy. */
     public StorageProcessSettings(
             ProcessSettings process, Path dataDirectory, Duration requestIdRetention, boolean isFaultInjectionEnabled) {
-        this(process, dataDirectory, requestIdRetention, isFaultInjectionEnabled, ScrubSettings.DEFAULT, Duration.ZERO, 1);
+        this(
+                process,
+                dataDirectory,
+                requestIdRetention,
+                isFaultInjectionEnabled,
+                ScrubSettings.DEFAULT,
+                Duration.ZERO,
+                1);
     }
 
     public static void checkMemberCount(int memberCount) {
         if (memberCount < 1 || memberCount > MAX_MEMBER_COUNT) {
-            throw new IllegalArgumentException("--members is " + memberCount + ", but must be between 1 and " + MAX_MEMBER_COUNT);
+            throw new IllegalArgumentException(
+                    "--members is " + memberCount + ", but must be between 1 and " + MAX_MEMBER_COUNT);
         }
     }
 
@@ -97,7 +106,9 @@ public record StorageProcessSettings(
                 MemberDirectories.getDirectory(dataDirectory, memberIndex),
                 getDiskMemoryBytes(),
                 getNodeId(memberIndex),
-                getAdvertisedAddress(memberIndex).addPortOffset(FileDisk.TRANSFER_PORT_OFFSET).toString(),
+                getAdvertisedAddress(memberIndex)
+                        .addPortOffset(FileDisk.TRANSFER_PORT_OFFSET)
+                        .toString(),
                 process.continuityDirectory());
     }
 
@@ -115,7 +126,8 @@ public record StorageProcessSettings(
         long retainedLogBytes = Math.clamp(partBytes / 2, 64 * MEBIBYTE, 2 * GIBIBYTE);
         long pinnedLogBytes = Math.clamp(8 * memoryBytes, GIBIBYTE, 32 * GIBIBYTE);
         return new StorageSettings(
-                getNodeId(memberIndex), getAdvertisedAddress(memberIndex).toString(),
+                getNodeId(memberIndex),
+                getAdvertisedAddress(memberIndex).toString(),
                 process.coordinatorAddresses(),
                 requestIdRetention.toMillis(),
                 isFaultInjectionEnabled,

@@ -1,19 +1,18 @@
 package io.shardgate.server;
 
-import io.shardgate.transport.SharedWorkers;
-import java.util.function.Supplier;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.transport.NettyEnvironment;
+import io.shardgate.transport.SharedWorkers;
 import io.shardgate.transport.Watchdog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** Fails a storage process whose start-up, event loop or worker lane hangs. The next start finds any damage behind that. */
 final class StorageWatchdog implements AutoCloseable {
@@ -34,7 +33,8 @@ final class StorageWatchdog implements AutoCloseable {
         this.failureHandler = failureHandler;
         List<Thread> threads = List.of(Thread.currentThread());
         startUpsByName.put(OPENING_NAME, () -> new Watchdog.Task(OPENING_NAME, threads, disks.size()));
-        watchdog.addTaskSource(() -> startUpsByName.values().stream().map(Supplier::get).toList());
+        watchdog.addTaskSource(
+                () -> startUpsByName.values().stream().map(Supplier::get).toList());
         watchdog.startChecks();
     }
 
@@ -54,7 +54,8 @@ final class StorageWatchdog implements AutoCloseable {
 
     /** Watches the start-up that the calling thread runs, and whose recovery runs on {@code environment}. */
     void watchStartUp(String nodeId, FileDisk disk, NettyEnvironment environment) {
-        List<Thread> threads = List.of(environment.callAsync(Thread::currentThread).join(), Thread.currentThread());
+        List<Thread> threads =
+                List.of(environment.callAsync(Thread::currentThread).join(), Thread.currentThread());
         String name = formatStartUpName(nodeId);
         startUpsByName.put(name, () -> new Watchdog.Task(name, threads, disk.getOperationCount()));
     }
@@ -80,7 +81,8 @@ final class StorageWatchdog implements AutoCloseable {
     private void handleHang(Watchdog.Task task, RuntimeException failure) {
         // If the whole device hangs, so does this write, and no store is marked.
         CompletableFuture.runAsync(
-                        () -> disks.forEach(disk -> disk.recordHang(task.threads().getFirst(), MIN_HUNG_CALL_DURATION)),
+                        () -> disks.forEach(
+                                disk -> disk.recordHang(task.threads().getFirst(), MIN_HUNG_CALL_DURATION)),
                         Thread.ofPlatform().daemon().name("hang-marker")::start)
                 .orTimeout(MARKER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(cause -> {

@@ -20,7 +20,9 @@ class MemberDirectoriesTest {
     void refusesToOmitAMemberWithData(String content) throws IOException {
         Files.createDirectories(directory.resolve("members/3").resolve(content));
 
-        assertThatThrownBy(() -> MemberDirectories.checkDirectories(directory, 2)).hasMessageContaining("members/3").hasMessageContaining("Start with --members 4");
+        assertThatThrownBy(() -> MemberDirectories.checkDirectories(directory, 2))
+                .hasMessageContaining("members/3")
+                .hasMessageContaining("Start with --members 4");
         MemberDirectories.checkDirectories(directory, 4);
     }
 
@@ -30,6 +32,7 @@ class MemberDirectoriesTest {
 
         MemberDirectories.checkDirectories(directory, 1);
 
-        assertThat(MemberDirectories.listDirectories(directory)).containsExactly(directory, directory.resolve("members/1"));
+        assertThat(MemberDirectories.listDirectories(directory))
+                .containsExactly(directory, directory.resolve("members/1"));
     }
 }

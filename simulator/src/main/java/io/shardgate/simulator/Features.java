@@ -33,7 +33,7 @@ record Features(
                 random.nextBoolean(0.05),
                 random.nextBoolean(0.12),
                 random.nextBoolean(0.14),
-random.nextBoolean(0.35),
+                random.nextBoolean(0.35),
                 random.nextBoolean(0.2)
                         ? random.nextInt(FormatLevels.MIN_RUNNING, FormatLevels.MAX_SUPPORTED)
                         : FormatLevels.MAX_SUPPORTED);

@@ -1,11 +1,11 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.codec.FormatLevels;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;

@@ -29,9 +29,12 @@ class SharedProcessTest extends PlacementScenario {
     void groupAddCreatesAGroupForEachMemberAndSpreadsTheirPrimaries() {
         createSharedCluster(3, 3);
 
-        assertThat(cluster.runCommand(new AddGroup(PROCESS_IDS, false), AdminResult.GroupAdded.class).listGroupIds()).containsExactly(0, 1, 2);
+        assertThat(cluster.runCommand(new AddGroup(PROCESS_IDS, false), AdminResult.GroupAdded.class)
+                        .listGroupIds())
+                .containsExactly(0, 1, 2);
         assertThat(listPrimaryProcessIds()).containsExactlyInAnyOrderElementsOf(PROCESS_IDS);
-        assertThat(cluster.fetchStatus().groups()).allSatisfy(group -> assertThat(group.shardCount()).isEqualTo(1));
+        assertThat(cluster.fetchStatus().groups())
+                .allSatisfy(group -> assertThat(group.shardCount()).isEqualTo(1));
     }
 
     @Test
@@ -39,7 +42,8 @@ class SharedProcessTest extends PlacementScenario {
         createSharedCluster(1, 1);
         List<StorageHost> spares = startProcess(0, 0, 0);
 
-        assertThat(getFailure(new AddGroup(spares.stream().map(Host::getNodeId).toList(), true, true))).contains("share process=storage-0-3");
+        assertThat(getFailure(new AddGroup(spares.stream().map(Host::getNodeId).toList(), true, true)))
+                .contains("share process=storage-0-3");
     }
 
     @Test
@@ -135,7 +139,9 @@ class SharedProcessTest extends PlacementScenario {
 
         cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
 
-        assertThat(cluster.runCommand(new AddGroup(processIds, false), AdminResult.GroupAdded.class).listGroupIds()).containsExactly(1, 2);
+        assertThat(cluster.runCommand(new AddGroup(processIds, false), AdminResult.GroupAdded.class)
+                        .listGroupIds())
+                .containsExactly(1, 2);
         cluster.waitUntilHealthy();
     }
 
@@ -143,14 +149,18 @@ class SharedProcessTest extends PlacementScenario {
     void movesIntoTwoGroupsDoNotCountTheSameFreeSpace() {
         scenario = new Scenario(1, ClusterSettings.createDefault(3, 1, 6).withMembersPerProcess(2));
         cluster = scenario.cluster;
-        List<Integer> shardIds = cluster.fetchStatus().shards().stream().filter(shard -> shard.groupId() == 2).map(shard -> shard.shardId()).toList();
+        List<Integer> shardIds = cluster.fetchStatus().shards().stream()
+                .filter(shard -> shard.groupId() == 2)
+                .map(shard -> shard.shardId())
+                .toList();
         cluster.getGroupHosts(2).forEach(host -> host.setStorePaddingBytes(6_000_000));
         getHost(0, 0).setVolumeBytes(12_000_000);
         getHost(0, 0).stallCopies();
         scenario.runForMillis(3_000);
         scenario.startMove(shardIds.getFirst(), 0);
 
-        assertThat(getFailure(new AdminCommand.MoveShard(shardIds.getLast(), 1))).contains("storage-0-0/1 needs");
+        assertThat(getFailure(new AdminCommand.MoveShard(shardIds.getLast(), 1)))
+                .contains("storage-0-0/1 needs");
     }
 
     private void createSharedCluster(int groupCount, int membersPerProcess) {
@@ -182,6 +192,9 @@ class SharedProcessTest extends PlacementScenario {
     }
 
     private List<String> listPrimaryProcessIds() {
-        return cluster.fetchStatus().groups().stream().map(GroupStatus::primary).map(MemberIds::guessProcessId).toList();
+        return cluster.fetchStatus().groups().stream()
+                .map(GroupStatus::primary)
+                .map(MemberIds::guessProcessId)
+                .toList();
     }
 }

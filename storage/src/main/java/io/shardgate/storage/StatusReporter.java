@@ -135,7 +135,8 @@ final class StatusReporter {
                 context.environment().getCommonFormatLevel(),
                 member.getContinuity().getRetainedContinuityId(),
                 member.getEmptyDirectoryId(),
-                peerSilenceMillis, context.share().getProcess());
+                peerSilenceMillis,
+                context.share().getProcess());
     }
 
     void reportReadLoad() {

@@ -1,6 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.storage.runtime.ProcessShare;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.backup.store.ObjectStore;
@@ -18,6 +17,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.runtime.ProcessShare;
 import io.shardgate.storage.runtime.SpaceGuard;
 import io.shardgate.storage.runtime.StorageSettings;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,8 @@ public final class StorageNode implements StateMachine {
                 new RemoteClock(),
                 new OutvotedClocks(),
                 new ClockHistoryTracker(clock.getConfirmationMillis()),
-                new SpaceGuard(environment, disk, share), share);
+                new SpaceGuard(environment, disk, share),
+                share);
         clock.registerMetrics();
         GroupClock.loadClasses();
     }

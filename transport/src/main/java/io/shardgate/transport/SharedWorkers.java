@@ -29,9 +29,9 @@ public final class SharedWorkers implements AutoCloseable {
     @Override
     public void close() {
         try {
-        if (!pools.awaitShutdown(CLOSE_TIMEOUT_NANOS)) {
-            throw new IllegalStateException("a task of a shared worker did not end within 30 s");
-        }
+            if (!pools.awaitShutdown(CLOSE_TIMEOUT_NANOS)) {
+                throw new IllegalStateException("a task of a shared worker did not end within 30 s");
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("interrupted while closing the shared workers", e);

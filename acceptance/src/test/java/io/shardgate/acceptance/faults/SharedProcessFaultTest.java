@@ -1,16 +1,16 @@
 package io.shardgate.acceptance.faults;
 
-import io.shardgate.acceptance.fixture.RunningCommand;
-import java.util.Collections;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.acceptance.fixture.RunningCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,10 +32,20 @@ class SharedProcessFaultTest {
             load.waitForRecovery();
             JsonNode status = cluster.getStatus();
             assertThat(status.get("groups").findValuesAsString("shardCount")).containsExactly("2", "2", "2");
-            assertThat(status.get("nodes").findValuesAsString("process")).hasSize(9).isSubsetOf(PROCESS_IDS);
-            String version = runProgram(RunningCommand.LAUNCHER, "--version").assertSuccess().stdout().strip().replace("shardgate ", "");
-            cluster.waitForStatus(current -> current.findValuesAsString("version").equals(Collections.nCopies(13, version)));
-            assertThat(cluster.readPage("storage-0-1", "/metrics")).contains("shardgate_build_info{version=\"" + version + "\"} 1", "shardgate_is_verified{member=\"storage-0-1/2\"} 1");
+            assertThat(status.get("nodes").findValuesAsString("process"))
+                    .hasSize(9)
+                    .isSubsetOf(PROCESS_IDS);
+            String version = runProgram(RunningCommand.LAUNCHER, "--version")
+                    .assertSuccess()
+                    .stdout()
+                    .strip()
+                    .replace("shardgate ", "");
+            cluster.waitForStatus(
+                    current -> current.findValuesAsString("version").equals(Collections.nCopies(13, version)));
+            assertThat(cluster.readPage("storage-0-1", "/metrics"))
+                    .contains(
+                            "shardgate_build_info{version=\"" + version + "\"} 1",
+                            "shardgate_is_verified{member=\"storage-0-1/2\"} 1");
 
             cluster.killNode("storage-0-0");
             load.waitForAnswers();
@@ -45,10 +55,13 @@ class SharedProcessFaultTest {
 
             for (String nodeId : List.of("storage-0-1", "storage-0-1/1", "storage-0-1/2")) {
                 int groupId = nodeId.endsWith("-1") ? 0 : Integer.parseInt(nodeId.substring(nodeId.length() - 1));
-                cluster.runCommand("group", "switchover", "--group", groupId, "--to", nodeId).assertSuccess();
+                cluster.runCommand("group", "switchover", "--group", groupId, "--to", nodeId)
+                        .assertSuccess();
             }
             cluster.restartNodeSafely("storage-0-1");
-            assertThat(readLog(cluster, "storage-0-1")).contains("Stopped").doesNotContain("no other member became primary");
+            assertThat(readLog(cluster, "storage-0-1"))
+                    .contains("Stopped")
+                    .doesNotContain("no other member became primary");
             load.waitForRecovery();
             load.stopAndVerify();
         }
@@ -60,12 +73,17 @@ class SharedProcessFaultTest {
             writeKeys(cluster);
             cluster.killNode("storage-0-2");
             DataDirectory directory = DataDirectory.findDirectory(cluster, "storage-0-2");
-            DataDirectory.corruptFile(directory.listFiles("members/1/live/log/*.log").getFirst(), _ -> FIRST_LOG_RECORD_OFFSET);
+            DataDirectory.corruptFile(
+                    directory.listFiles("members/1/live/log/*.log").getFirst(), _ -> FIRST_LOG_RECORD_OFFSET);
 
             cluster.startNode("storage-0-2");
-            await().atMost(WAIT_TIMEOUT).ignoreExceptions().until(() -> cluster.readPage("storage-0-2", "/ready"), "ready\n"::equals);
+            await().atMost(WAIT_TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> cluster.readPage("storage-0-2", "/ready"), "ready\n"::equals);
 
-            assertThat(readLog(cluster, "storage-0-2")).contains("Moved damaged data to " + directory.path().toRealPath().resolve("members/1/quarantine-"));
+            assertThat(readLog(cluster, "storage-0-2"))
+                    .contains("Moved damaged data to "
+                            + directory.path().toRealPath().resolve("members/1/quarantine-"));
             assertThat(directory.path()).isDirectoryNotContaining("glob:**/quarantine-*");
             cluster.waitUntilHealthy();
             cluster.killNode("storage-0-0");
@@ -80,7 +98,10 @@ class SharedProcessFaultTest {
             cluster.runCommand("cluster", "down").assertSuccess();
             setMemberCount(cluster, 2);
             cluster.startAllNodes();
-            assertThat(cluster.runCommand("group", "add", "--nodes", String.join(",", PROCESS_IDS)).assertSuccess().stdout()).contains("groups 0, 1");
+            assertThat(cluster.runCommand("group", "add", "--nodes", String.join(",", PROCESS_IDS))
+                            .assertSuccess()
+                            .stdout())
+                    .contains("groups 0, 1");
             cluster.runCommand("group", "drain", "--group", 0).assertSuccess();
             checkKeys(cluster);
 
@@ -92,9 +113,16 @@ class SharedProcessFaultTest {
             cluster.startAllNodes();
 
             cluster.runCommand("group", "remove", "--group", 0).assertSuccess();
-            cluster.waitForStatus(status -> status.get("nodes").toString().contains("only 'live' in the --data-dir of storage-0-0"));
+            cluster.waitForStatus(
+                    status -> status.get("nodes").toString().contains("only 'live' in the --data-dir of storage-0-0"));
             cluster.killNode("storage-0-0");
-            runProgram("rm", "-r", DataDirectory.findDirectory(cluster, "storage-0-0").path().resolve("live")).assertSuccess();
+            runProgram(
+                            "rm",
+                            "-r",
+                            DataDirectory.findDirectory(cluster, "storage-0-0")
+                                    .path()
+                                    .resolve("live"))
+                    .assertSuccess();
             cluster.startNode("storage-0-0");
             cluster.waitForStatus(status -> status.get("spares").toString().equals("[\"storage-0-0\"]"));
             cluster.waitUntilHealthy();
@@ -107,11 +135,13 @@ class SharedProcessFaultTest {
         try (ClusterFixture original = ClusterFixture.startCluster(1, 1, 2, "--members=2")) {
             writeKeys(original);
             original.runCommand("cluster", "down").assertSuccess();
-            assertThat(original.runCommand("backup", "inspect").assertSuccess().stdout()).contains("6 storage nodes");
+            assertThat(original.runCommand("backup", "inspect").assertSuccess().stdout())
+                    .contains("6 storage nodes");
             try (ClusterFixture copy = original.copyDirectory()) {
                 Path member = copy.getDirectory().resolve("data/storage-0-1/members/1");
                 Path hiddenMember = copy.getDirectory().resolve("hidden");
-                Object[] restoreCommand = {"cluster", "up", "--detach", "--restored", "--base-port", copy.getBasePort()};
+                Object[] restoreCommand = {"cluster", "up", "--detach", "--restored", "--base-port", copy.getBasePort()
+                };
                 runProgram("mv", member, hiddenMember).assertSuccess();
                 copy.runCommand(restoreCommand).assertFailure(member + " is missing");
                 runProgram("mv", hiddenMember, member).assertSuccess();
@@ -132,7 +162,8 @@ class SharedProcessFaultTest {
     }
 
     private static String readLog(ClusterFixture cluster, String nodeId) throws IOException {
-        return Files.readString(Path.of(cluster.getProcess(nodeId).get("logFile").asString()));
+        return Files.readString(
+                Path.of(cluster.getProcess(nodeId).get("logFile").asString()));
     }
 
     private static void writeKeys(ClusterFixture cluster) {
@@ -143,7 +174,8 @@ class SharedProcessFaultTest {
 
     private static void checkKeys(ClusterFixture cluster) {
         try (Jedis jedis = cluster.connectJedis(0)) {
-            IntStream.range(0, KEY_COUNT).forEach(index -> assertThat(jedis.get("key-" + index)).isEqualTo("value-" + index));
+            IntStream.range(0, KEY_COUNT)
+                    .forEach(index -> assertThat(jedis.get("key-" + index)).isEqualTo("value-" + index));
         }
     }
 }

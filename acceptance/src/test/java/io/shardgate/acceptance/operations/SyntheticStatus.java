@@ -103,7 +103,10 @@ final class SyntheticStatus {
                 2,
                 Location.UNKNOWN,
                 null,
-                0, null, getNodeId(nodeIndex), "");
+                0,
+                null,
+                getNodeId(nodeIndex),
+                "");
     }
 
     private ShardStatus createShard(int shardId) {

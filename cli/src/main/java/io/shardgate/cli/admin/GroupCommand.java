@@ -37,7 +37,9 @@ public final class GroupCommand {
         boolean allowsSharedZone;
     }
 
-    @Command(name = "add", description = "Create a group from three running storage nodes, or one for each of their --members.")
+    @Command(
+            name = "add",
+            description = "Create a group from three running storage nodes, or one for each of their --members.")
     void addGroup(
             @Option(
                             names = "--nodes",

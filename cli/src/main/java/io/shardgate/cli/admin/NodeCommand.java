@@ -1,11 +1,11 @@
 package io.shardgate.cli.admin;
 
-import java.time.Duration;
 import io.shardgate.cli.text.Output;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.server.ShardSalvage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,7 +61,13 @@ public final class NodeCommand {
     @Command(name = "check-stop", description = "Exit with 0 if stopping the node is safe now.")
     void checkStop(
             @Parameters(paramLabel = "NODE_ID", description = "A storage node or coordinator.") String nodeId,
-            @Option(names = "--reserve", paramLabel = "DURATION", defaultValue = "0s", description = "Let no other member of its groups pass the check for this long, or until the node has restarted.") Duration reservation,
+            @Option(
+                            names = "--reserve",
+                            paramLabel = "DURATION",
+                            defaultValue = "0s",
+                            description =
+                                    "Let no other member of its groups pass the check for this long, or until the node has restarted.")
+                    Duration reservation,
             @Mixin AdminOptions admin) {
         if (admin.isLocalRouter(nodeId)) {
 

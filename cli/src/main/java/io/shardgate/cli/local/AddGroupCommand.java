@@ -1,6 +1,5 @@
 package io.shardgate.cli.local;
 
-import java.util.stream.Collectors;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,7 +63,7 @@ public final class AddGroupCommand implements Callable<Integer> {
                                 layout.withAddedGroups(layout.addedGroups().count(), false), configuration.sizing()));
             }
             groupIds.forEach(groupId -> waitUntilHealthy(session, groupId));
- ObjectNode json = createJson(groupIds);
+            ObjectNode json = createJson(groupIds);
             memberIds.forEach(json.putArray("nodes")::add);
             output.printResult(json, describeGroups(groupIds) + " with " + String.join(", ", memberIds));
         }
@@ -77,7 +77,9 @@ public final class AddGroupCommand implements Callable<Integer> {
     }
 
     public static String describeGroups(List<Integer> groupIds) {
-        return groupIds.stream().map(String::valueOf).collect(Collectors.joining(", ", groupIds.size() == 1 ? "Added group " : "Added groups ", ""));
+        return groupIds.stream()
+                .map(String::valueOf)
+                .collect(Collectors.joining(", ", groupIds.size() == 1 ? "Added group " : "Added groups ", ""));
     }
 
     /** The memory is divided anew. A running process keeps its share until its next start. */

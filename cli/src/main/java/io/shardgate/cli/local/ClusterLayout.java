@@ -27,7 +27,8 @@ public record ClusterLayout(
         int basePort,
         LocalPlacement placement,
         List<PoolSpecification> pools,
-        AddedGroups addedGroups, Integer membersPerProcess) {
+        AddedGroups addedGroups,
+        Integer membersPerProcess) {
     /** The groups of {@code cluster add-group}. {@code isLastPending} holds until the coordinator has confirmed the last one. */
     public record AddedGroups(int count, boolean isLastPending) {
         static final AddedGroups NONE = new AddedGroups(0, false);
@@ -72,7 +73,14 @@ public record ClusterLayout(
 
     ClusterLayout withAddedGroups(int count, boolean isLastPending) {
         return new ClusterLayout(
-                groupCount, routerCount, shardCount, basePort, placement, pools, new AddedGroups(count, isLastPending), membersPerProcess);
+                groupCount,
+                routerCount,
+                shardCount,
+                basePort,
+                placement,
+                pools,
+                new AddedGroups(count, isLastPending),
+                membersPerProcess);
     }
 
     int countAllGroups() {
@@ -127,7 +135,8 @@ public record ClusterLayout(
         int port = nodes.isEmpty()
                 ? basePort
                 : nodes.getLast().port() + nodes.getLast().portCount();
-        nodes.add(new LocalNode(id, role, port, location, role.getPortCount() * (role == Role.STORAGE ? membersPerProcess : 1)));
+        nodes.add(new LocalNode(
+                id, role, port, location, role.getPortCount() * (role == Role.STORAGE ? membersPerProcess : 1)));
     }
 
     /** The coordinator checks the same, but only after the layout was saved and can no longer change. */

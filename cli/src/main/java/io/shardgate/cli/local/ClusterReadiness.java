@@ -75,7 +75,8 @@ final class ClusterReadiness {
         // A spare that has become a member, or a member that it has replaced, is still one of the storage nodes.
         return status.groups().stream().allMatch(GroupStatus::isHealthy)
                 && status.nodes().size()
-                        >= configuration.layout().listAddresses(Role.STORAGE).size() * configuration.layout().membersPerProcess();
+                        >= configuration.layout().listAddresses(Role.STORAGE).size()
+                                * configuration.layout().membersPerProcess();
     }
 
     private void waitForResolution(Supplier<Optional<String>> problemFinder) {

@@ -1,7 +1,7 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.Machine;
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.PoolSpecification;
@@ -28,7 +28,8 @@ record ClusterRequest(
         boolean isRestored,
         boolean isIncompleteAllowed,
         Map<String, String> settings,
-        @Nullable List<PoolSpecification> pools, @Nullable Integer membersPerProcess) {
+        @Nullable List<PoolSpecification> pools,
+        @Nullable Integer membersPerProcess) {
     static final String MEMORY_OPTION = "--memory";
     static final String RESTORED_OPTION = "--restored";
     static final int DEFAULT_GROUP_COUNT = 2;
@@ -66,7 +67,8 @@ record ClusterRequest(
                     basePort,
                     layout.placement(),
                     layout.pools(),
-                    layout.addedGroups(), layout.membersPerProcess());
+                    layout.addedGroups(),
+                    layout.membersPerProcess());
         }
         if (isRunning) {
             settings.forEach((name, value) -> {
@@ -88,10 +90,13 @@ record ClusterRequest(
         return new ClusterLayout(
                 groups,
                 Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
-                Objects.requireNonNullElse(shardCount, Math.min(groups * members * DEFAULT_SHARDS_PER_GROUP, Slots.SLOT_COUNT)),
+                Objects.requireNonNullElse(
+                        shardCount, Math.min(groups * members * DEFAULT_SHARDS_PER_GROUP, Slots.SLOT_COUNT)),
                 Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
                 placement.createPlacement(),
-                Objects.requireNonNullElse(pools, List.of()), ClusterLayout.AddedGroups.NONE, members);
+                Objects.requireNonNullElse(pools, List.of()),
+                ClusterLayout.AddedGroups.NONE,
+                members);
     }
 
     private static LaunchConfiguration createConfiguration(

@@ -93,7 +93,9 @@ public record ClusterSizing(
     ProcessResources getResources(Role role, int membersPerProcess) {
         return switch (role) {
             case COORDINATOR -> new ProcessResources(COORDINATOR_BYTES, 2, true);
-            case STORAGE -> new ProcessResources(countStorageShares(membersPerProcess) * shareBytes, storageCoreCount, true, membersPerProcess);
+            case STORAGE ->
+                new ProcessResources(
+                        countStorageShares(membersPerProcess) * shareBytes, storageCoreCount, true, membersPerProcess);
             case ROUTER -> new ProcessResources(requireNonNullElse(routerBytes, shareBytes), routerCoreCount, true);
         };
     }

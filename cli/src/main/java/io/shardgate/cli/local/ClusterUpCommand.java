@@ -1,8 +1,8 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.CommonServerOptions;
 import io.shardgate.cli.process.CoordinatorOptions;
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.PoolConverter;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.ResourceOptions;
@@ -176,7 +176,9 @@ public final class ClusterUpCommand implements Callable<Integer> {
                     adoptsCoordinators,
                     isRestored,
                     incompleteBackup.isAllowed(),
-                    collectSettings(), pools, membersPerProcess));
+                    collectSettings(),
+                    pools,
+                    membersPerProcess));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();
             return configuration.layout();
         } catch (IOException | RuntimeException failure) {

@@ -70,7 +70,8 @@ public final class DemoCommand implements Callable<Integer> {
                 false,
                 false,
                 Map.of("--enable-fault-injection", "true"),
-                null, null));
+                null,
+                null));
         new ClusterReadiness(cluster, configuration, STARTUP_TIMEOUT).waitUntilReady();
 
         System.out.printf(

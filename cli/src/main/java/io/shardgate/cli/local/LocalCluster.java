@@ -1,11 +1,11 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.core.topology.MemberIds;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.topology.MemberIds;
 import io.shardgate.server.LearnedCoordinators;
 import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.server.restore.DirectoryRestore;

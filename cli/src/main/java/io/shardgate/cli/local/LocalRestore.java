@@ -1,8 +1,8 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.core.topology.MemberIds;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.topology.MemberIds;
 import io.shardgate.server.restore.BackupInspector;
 import io.shardgate.server.restore.BackupManifest;
 import io.shardgate.server.restore.DirectoryRestore;
@@ -42,7 +42,9 @@ final class LocalRestore {
         DirectoryRestore restore = DirectoryRestore.verifyBackup(
                 manifest,
                 manifest.storageNodes().stream()
-                        .map(copy -> root.resolve(MemberIds.guessProcessId(copy.member().nodeId()))).distinct()
+                        .map(copy -> root.resolve(
+                                MemberIds.guessProcessId(copy.member().nodeId())))
+                        .distinct()
                         .toList(),
                 isUnfinished() ? List.of() : DirectoryRestore.listCoordinatorDifferences(manifest, root),
                 isIncompleteAllowed);

@@ -1,9 +1,9 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.process.MembersOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.cli.process.JvmOptions;
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.Role;
 import io.shardgate.transport.Deadline;
@@ -65,7 +65,9 @@ final class NodeProcesses {
 
     Process startProcess(LocalNode node, LaunchConfiguration configuration, List<String> settingArguments)
             throws IOException {
-        ProcessResources resources = configuration.sizing().getResources(node.role(), configuration.layout().membersPerProcess());
+        ProcessResources resources = configuration
+                .sizing()
+                .getResources(node.role(), configuration.layout().membersPerProcess());
         List<String> command = new ArrayList<>(List.of(
                 findDetachProgram(),
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -1,9 +1,9 @@
 package io.shardgate.cli.process;
 
-import io.shardgate.server.StorageProcessSettings;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 
+import io.shardgate.server.StorageProcessSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,7 +42,8 @@ public final class JvmOptions {
         }
         if (role == Role.STORAGE) {
             // The record cache is in direct buffers, whose default limit is that of the heap.
-            options.add("-XX:MaxDirectMemorySize=" + formatMebibytes(heapLimitBytes + extraHeapBytes + resources.memoryBytes()));
+            options.add("-XX:MaxDirectMemorySize="
+                    + formatMebibytes(heapLimitBytes + extraHeapBytes + resources.memoryBytes()));
         }
         List<String> extraOptions = Stream.of(EXTRA_OPTIONS_VARIABLE, "SHARDGATE_" + role + "_JVM_OPTIONS")
                 .flatMap(variable -> readOptions(variable).stream())

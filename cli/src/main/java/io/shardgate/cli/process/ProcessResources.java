@@ -26,7 +26,10 @@ public record ProcessResources(long memoryBytes, int coreCount, boolean isMemory
     /** Returns a share that is safe when several processes run on {@code machine} without {@code --memory}. */
     static long getDefaultMemoryBytes(Role role, Machine machine, int memberCount) {
         long limitBytes = role == Role.STORAGE ? 4 * GIBIBYTE * memberCount : GIBIBYTE;
-        return Math.clamp(machine.totalMemoryBytes() / 8, Math.max(256 * MEBIBYTE, memberCount * ResourceOptions.MIN_MEMORY_BYTES), limitBytes);
+        return Math.clamp(
+                machine.totalMemoryBytes() / 8,
+                Math.max(256 * MEBIBYTE, memberCount * ResourceOptions.MIN_MEMORY_BYTES),
+                limitBytes);
     }
 
     /** Throws if the largest requests could make the process exceed the memory of {@code machine}, whose kernel would then kill it. */

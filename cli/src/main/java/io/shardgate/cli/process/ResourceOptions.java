@@ -51,6 +51,7 @@ public final class ResourceOptions {
                 coreCount != null
                         ? coreCount
                         : Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_CORE_COUNT * memberCount),
- memoryBytes != null, memberCount);
+                memoryBytes != null,
+                memberCount);
     }
 }

@@ -87,8 +87,8 @@ public abstract class ServerCommand implements Runnable {
     abstract @Nullable Path findDataDirectory();
 
     int getMemberCount() {
- return 1;
-}
+        return 1;
+    }
 
     @Override
     public final void run() {
@@ -168,7 +168,9 @@ public abstract class ServerCommand implements Runnable {
         }
     }
 
-    @Command(name = "storage", description = "Run a storage node in the foreground. It uses 3 consecutive ports for each member.")
+    @Command(
+            name = "storage",
+            description = "Run a storage node in the foreground. It uses 3 consecutive ports for each member.")
     public static final class StorageCommand extends ServerCommand {
         @Mixin
         private DataDirectoryOption dataDirectory;
@@ -196,7 +198,8 @@ public abstract class ServerCommand implements Runnable {
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
             dataDirectory.recordCoordinators(settings, null);
-            return StorageProcess.startProcess(options.createSettings(settings, dataDirectory.path, commonOptions, resources.memberCount()));
+            return StorageProcess.startProcess(
+                    options.createSettings(settings, dataDirectory.path, commonOptions, resources.memberCount()));
         }
     }
 

@@ -44,6 +44,7 @@ public final class StorageOptions {
                 requestIdRetention,
                 commonOptions.isFaultInjectionEnabled,
                 new ScrubSettings(scrubInterval.toMillis(), scrubBytesPerSecond),
-                thirdCopyInterval, memberCount);
+                thirdCopyInterval,
+                memberCount);
     }
 }

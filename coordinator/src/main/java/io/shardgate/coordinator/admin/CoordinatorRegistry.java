@@ -1,10 +1,10 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.metadata.CoordinatorNamesRecord;
 import io.shardgate.coordinator.metadata.CoordinatorNamesRecord.CoordinatorName;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ProcessStatus;
@@ -30,8 +30,9 @@ public final class CoordinatorRegistry {
             MetadataStore store,
             MetadataWriter writer,
             Supplier<List<ElectionCandidate>> candidates,
-            List<CoordinatorName> storedNames, CoordinatorMesh mesh) {
-this.mesh = mesh;
+            List<CoordinatorName> storedNames,
+            CoordinatorMesh mesh) {
+        this.mesh = mesh;
         this.store = store;
         this.writer = writer;
         this.candidates = candidates;
@@ -54,7 +55,10 @@ this.mesh = mesh;
             statuses.put(getNodeId(address), new ProcessStatus(getNodeId(address), false, address, ""));
         }
         for (ElectionCandidate candidate : candidates.get()) {
-            statuses.put(candidate.nodeId(), new ProcessStatus(candidate.nodeId(), true, candidate.address(), mesh.getVersion(candidate.nodeId())));
+            statuses.put(
+                    candidate.nodeId(),
+                    new ProcessStatus(
+                            candidate.nodeId(), true, candidate.address(), mesh.getVersion(candidate.nodeId())));
         }
         return List.copyOf(statuses.values());
     }

@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.coordinator.membership.GroupSupervisors;
@@ -20,7 +18,9 @@ import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.InjectLag;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The commands that act on a running group or node. Each may be executed any number of times. */
 public final class MaintenanceCommands {
@@ -34,8 +34,9 @@ public final class MaintenanceCommands {
             ClusterState state,
             GroupSupervisors supervisors,
             CoordinatorStopCheck coordinatorStopCheck,
-            StopCheck stopCheck, StopReservations reservations) {
-this.reservations = reservations;
+            StopCheck stopCheck,
+            StopReservations reservations) {
+        this.reservations = reservations;
 
         this.state = state;
         this.supervisors = supervisors;
@@ -108,7 +109,8 @@ this.reservations = reservations;
                 return new Pending("the other members of groupId=" + unconfirmedIds.getFirst()
                         + " have not synced a new log entry and heard each other yet");
             }
-            groupsByMemberId.forEach((memberId, group) -> reservations.reserveStop(group, memberId, command.reserveMillis()));
+            groupsByMemberId.forEach(
+                    (memberId, group) -> reservations.reserveStop(group, memberId, command.reserveMillis()));
         } else if (coordinatorStopCheck.listRunningIds().contains(nodeId)) {
             reservations.requireUnreserved(null, nodeId);
             if (!coordinatorStopCheck.confirmStop(requestId, nodeId)) {

@@ -17,7 +17,8 @@ record ProcessGroups(ClusterState state, List<Node> processes) {
                 .map(state.getNodes()::get)
                 .filter(node -> node != null && !node.isFurtherMember())
                 .toList();
-        return processes.size() == nodeIds.size() && processes.stream().anyMatch(node -> node.getProcess().memberCount() > 1)
+        return processes.size() == nodeIds.size()
+                        && processes.stream().anyMatch(node -> node.getProcess().memberCount() > 1)
                 ? new ProcessGroups(state, processes)
                 : null;
     }
@@ -36,7 +37,9 @@ record ProcessGroups(ClusterState state, List<Node> processes) {
     List<Integer> listExistingGroupIds() {
         Set<String> processIds = Set.copyOf(processes.stream().map(Node::getId).toList());
         return state.listGroupsOfProcess(processes.getFirst()).stream()
-                .filter(group -> PlacementPolicy.listProcessIds(state.hosts, group.getMembership().members()).equals(processIds))
+                .filter(group -> PlacementPolicy.listProcessIds(
+                                state.hosts, group.getMembership().members())
+                        .equals(processIds))
                 .map(group -> group.id)
                 .toList();
     }
@@ -44,10 +47,13 @@ record ProcessGroups(ClusterState state, List<Node> processes) {
     /** Returns the node IDs of as many groups as the process with the fewest unused members allows. */
     List<List<String>> listNewGroups() {
         List<List<String>> unusedIds = processes.stream()
-                .map(process -> process.getProcess().listNodeIds().stream().filter(this::isUnused).toList())
+                .map(process -> process.getProcess().listNodeIds().stream()
+                        .filter(this::isUnused)
+                        .toList())
                 .toList();
         return IntStream.range(0, unusedIds.stream().mapToInt(List::size).min().orElseThrow())
-                .mapToObj(index -> unusedIds.stream().map(nodeIds -> nodeIds.get(index)).toList())
+                .mapToObj(index ->
+                        unusedIds.stream().map(nodeIds -> nodeIds.get(index)).toList())
                 .toList();
     }
 

@@ -28,7 +28,8 @@ public final class RouterRegistry {
 
     private final Set<Peer> openConnections = new HashSet<>();
 
-    private record Contact(Peer connection, long lastHeartbeatNanos, boolean isStopping, String problem, String version) {}
+    private record Contact(
+            Peer connection, long lastHeartbeatNanos, boolean isStopping, String problem, String version) {}
 
     public RouterRegistry(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -38,7 +39,12 @@ public final class RouterRegistry {
         openConnections.add(sender);
         contactsByRouterId.putLast(
                 heartbeat.routerId(),
-                new Contact(sender, nanoClock.getAsLong(), heartbeat.isStopping(), heartbeat.problem(), heartbeat.version()));
+                new Contact(
+                        sender,
+                        nanoClock.getAsLong(),
+                        heartbeat.isStopping(),
+                        heartbeat.problem(),
+                        heartbeat.version()));
         removeExpiredContacts();
     }
 
@@ -50,7 +56,11 @@ public final class RouterRegistry {
         removeExpiredContacts();
         return new TreeMap<>(contactsByRouterId)
                 .entrySet().stream()
-                        .map(entry -> new ProcessStatus(entry.getKey(), isRunning(entry.getValue()), "", entry.getValue().version()))
+                        .map(entry -> new ProcessStatus(
+                                entry.getKey(),
+                                isRunning(entry.getValue()),
+                                "",
+                                entry.getValue().version()))
                         .toList();
     }
 

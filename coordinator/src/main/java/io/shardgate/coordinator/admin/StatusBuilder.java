@@ -194,7 +194,10 @@ public final class StatusBuilder {
                                 0,
                                 member.getLocation(),
                                 null,
-                                0, null, state.hosts.getProcessId(member.nodeId()), ""));
+                                0,
+                                null,
+                                state.hosts.getProcessId(member.nodeId()),
+                                ""));
             }
         }
         return List.copyOf(statuses.values());
@@ -222,7 +225,9 @@ public final class StatusBuilder {
                 node.toMember().getLocation(),
                 node.isRunning() ? node.getStoreHealth().rebuild() : null,
                 node.lag.getLagMillis(),
-                heartbeat.capacity(), node.getProcess().processId(), node.getProcess().version());
+                heartbeat.capacity(),
+                node.getProcess().processId(),
+                node.getProcess().version());
     }
 
     private static Role getRole(Group group, String nodeId) {

@@ -60,9 +60,7 @@ public final class StopCheck {
         checkMembers(prefix, group, nodeId, others);
         Node primary = requireNonNull(group.findServingPrimary());
         ProbeId probeId = new ProbeId(requestId, group.id);
-        probesById
-                .values()
-                .removeIf(probe -> context.getMillis() - probe.polledAtMillis > PROBE_RETENTION_MILLIS);
+        probesById.values().removeIf(probe -> context.getMillis() - probe.polledAtMillis > PROBE_RETENTION_MILLIS);
         Probe probe = probesById.get(probeId);
         if (probe == null || probe.term != group.getAllocatedTerm()) {
             probe = startProbe(group, primary, others);

@@ -28,7 +28,8 @@ public final class StopReservations {
         StopReservationRecord reservation = reservationsByGroupId.get(getGroupId(group));
         if (reservation == null
                 || reservation.nodeId().equals(nodeId)
-                || (group != null && !group.getMembership().hasIncarnation(reservation.nodeId(), reservation.incarnation()))) {
+                || (group != null
+                        && !group.getMembership().hasIncarnation(reservation.nodeId(), reservation.incarnation()))) {
             return;
         }
         long remainingMillis = reservation.endMillis() - context.getWallClockMillis();

@@ -1,8 +1,5 @@
 package io.shardgate.coordinator.admin;
 
-import io.shardgate.core.codec.FormatLevels;
-import java.util.Optional;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.membership.DirectoryAdvice;
@@ -30,6 +27,7 @@ import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.GroupAdded;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.PoolSpecification;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
@@ -39,6 +37,8 @@ import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,8 @@ public final class TopologyCommands {
                 }
                 members.add(member);
             }
-            PlacementPolicy.requireSeparation(state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
+            PlacementPolicy.requireSeparation(
+                    state.hosts, members, command.allowsSharedHost(), command.allowsSharedZone());
             memberLists.add(members);
         }
         if (!memberLists.isEmpty()) {
@@ -119,14 +120,19 @@ public final class TopologyCommands {
     }
 
     /** The groups of one command share the shards that have waited for a first group. */
-    private List<Integer> createGroups(List<String> nodeIds, List<List<Member>> memberLists) throws AdminCommandException {
+    private List<Integer> createGroups(List<String> nodeIds, List<List<Member>> memberLists)
+            throws AdminCommandException {
         if (state.isInitialized() && !state.getRecord().hasPlacedShards()) {
-            PoolPlacement.requireNodeDescriptors(state, nodeIds, state.getShards().size());
+            PoolPlacement.requireNodeDescriptors(
+                    state, nodeIds, state.getShards().size());
         }
         List<Integer> groupIds = new ArrayList<>();
         for (List<Member> members : memberLists) {
             Membership membership = new Membership(
-                    1, PlacementPolicy.sortByPrimaryCount(state.hosts, members, state.getGroups().values()), context.createRandomId());
+                    1,
+                    PlacementPolicy.sortByPrimaryCount(
+                            state.hosts, members, state.getGroups().values()),
+                    context.createRandomId());
             groupIds.add(state.addGroup(GroupRecord.createInitial(state.getNextGroupId(), membership)).id);
         }
         placeShards();
@@ -364,8 +370,9 @@ public final class TopologyCommands {
     /** Release 0.4.0 would run only the first member of a data directory, so the others wait until no rollback is possible. */
     private void requireFormatLevel(Node node) throws AdminCommandException {
         if (node.isFurtherMember() && context.writer.getFormatLevel() < FormatLevels.SHARED_PROCESSES) {
-            throw new AdminCommandException("nodeId=" + node.getId() + " is not the first member of its process, which needs formatLevel="
-                    + FormatLevels.SHARED_PROCESSES + "; upgrade every process, and run 'cluster upgrade'");
+            throw new AdminCommandException(
+                    "nodeId=" + node.getId() + " is not the first member of its process, which needs formatLevel="
+                            + FormatLevels.SHARED_PROCESSES + "; upgrade every process, and run 'cluster upgrade'");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.membership;
 
-import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -10,6 +9,7 @@ import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.ControlMessage.ShardLoss;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.core.topology.StoreHealth.DamagedStore;
@@ -29,9 +29,10 @@ public final class DirectoryAdvice {
     /** Advises erasing the node's directory only if each of its shards is intact on two members of a live group. */
     public static String createAdvice(ClusterState state, Node node) {
         return Objects.requireNonNullElse(
-                findAdviceToKeep(state, node),
-                "live groups own every shard in it, so empty the directory to use the node again"
-                        + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files")) + describeDirectory(node);
+                        findAdviceToKeep(state, node),
+                        "live groups own every shard in it, so empty the directory to use the node again"
+                                + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files"))
+                + describeDirectory(node);
     }
 
     private static String describeDirectory(Node node) {
@@ -39,8 +40,8 @@ public final class DirectoryAdvice {
         int memberIndex = process.listNodeIds().indexOf(node.getId());
         return process.memberCount() == 1
                 ? ""
-                : ". This concerns only '" + (memberIndex == 0 ? "live" : "members/" + memberIndex) + "' in the --data-dir of "
-                        + process.processId() + ", whose other members need the rest";
+                : ". This concerns only '" + (memberIndex == 0 ? "live" : "members/" + memberIndex)
+                        + "' in the --data-dir of " + process.processId() + ", whose other members need the rest";
     }
 
     static boolean isRedundant(ClusterState state, Node node) {

@@ -1,11 +1,9 @@
 package io.shardgate.coordinator.membership;
 
-import io.shardgate.coordinator.state.Node;
-import io.shardgate.coordinator.state.ClusterState;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.shardgate.coordinator.runtime.AdminCommandException;
+import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.NodeHosts;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
@@ -14,6 +12,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Decides which nodes may form a group. Commands, spares and members that change their address all follow it. */
 public final class PlacementPolicy {
@@ -63,7 +63,7 @@ public final class PlacementPolicy {
             return Optional.of(spare.nodeId() + " is not in region=" + region);
         }
         return findAddedConflict(group, oldMember, spare, FailureDomain.PROCESS)
-.or(() -> findAddedConflict(group, oldMember, spare, FailureDomain.HOST))
+                .or(() -> findAddedConflict(group, oldMember, spare, FailureDomain.HOST))
                 .or(() -> findAddedConflict(group, oldMember, spare, FailureDomain.ZONE));
     }
 
@@ -77,14 +77,19 @@ public final class PlacementPolicy {
 
     /** Counts the other groups that have the processes which {@code group} would have with {@code spare}. Moves between them copy nothing. */
     public static long countGroupsInSameProcesses(ClusterState state, Group group, Member oldMember, Node spare) {
-        Set<String> processIds = listProcessIds(group.hosts, substituteMember(group, oldMember.nodeId(), spare.toMember()));
+        Set<String> processIds =
+                listProcessIds(group.hosts, substituteMember(group, oldMember.nodeId(), spare.toMember()));
         return state.listGroupsOfProcess(spare).stream()
-                .filter(other -> listProcessIds(group.hosts, other.getMembership().members()).equals(processIds))
+                .filter(other -> listProcessIds(
+                                group.hosts, other.getMembership().members())
+                        .equals(processIds))
                 .count();
     }
 
     public static Set<String> listProcessIds(NodeHosts hosts, List<Member> members) {
-        return members.stream().map(member -> hosts.getProcessId(member.nodeId())).collect(Collectors.toSet());
+        return members.stream()
+                .map(member -> hosts.getProcessId(member.nodeId()))
+                .collect(Collectors.toSet());
     }
 
     /**
@@ -111,7 +116,8 @@ public final class PlacementPolicy {
 
     /** The first member of a new group becomes its primary, so the machine, and then the zone, with the fewest primaries comes first. */
     public static List<Member> sortByPrimaryCount(NodeHosts hosts, List<Member> members, Collection<Group> groups) {
-        List<Member> primaries = groups.stream().map(PlacementPolicy::getPrimaryMember).toList();
+        List<Member> primaries =
+                groups.stream().map(PlacementPolicy::getPrimaryMember).toList();
         Comparator<Member> byMachine = Comparator.comparingLong(member -> primaries.stream()
                 .filter(primary -> hosts.getMachineName(primary).equals(hosts.getMachineName(member)))
                 .count());

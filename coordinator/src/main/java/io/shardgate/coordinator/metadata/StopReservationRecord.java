@@ -11,7 +11,11 @@ import io.shardgate.core.codec.Tag;
  */
 @Tag(value = 1000, level = FormatLevels.SHARED_PROCESSES)
 public record StopReservationRecord(
-        @Tag(1) int groupId, @Tag(2) String nodeId, @Tag(3) long incarnation, @Tag(4) long endMillis, @Tag(5) long durationMillis)
+        @Tag(1) int groupId,
+        @Tag(2) String nodeId,
+        @Tag(3) long incarnation,
+        @Tag(4) long endMillis,
+        @Tag(5) long durationMillis)
         implements StoredMetadata.Entry {
     public static final int COORDINATORS = -1;
 

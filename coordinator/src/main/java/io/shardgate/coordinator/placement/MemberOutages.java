@@ -1,7 +1,5 @@
 package io.shardgate.coordinator.placement;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -9,9 +7,11 @@ import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Measures how long each member has been down since the election, and detects a mass outage. */
 final class MemberOutages {
@@ -97,9 +97,13 @@ final class MemberOutages {
         for (Group group : state.getGroups().values()) {
             for (Member member : group.getMembership().members()) {
                 String processId = state.hosts.getProcessId(member.nodeId());
-                processIdsByZone.computeIfAbsent(member.getLocation(), _ -> new HashSet<>()).add(processId);
+                processIdsByZone
+                        .computeIfAbsent(member.getLocation(), _ -> new HashSet<>())
+                        .add(processId);
                 if (isDown(member.nodeId())) {
-                    downIdsByZone.computeIfAbsent(member.getLocation(), _ -> new HashSet<>()).add(processId);
+                    downIdsByZone
+                            .computeIfAbsent(member.getLocation(), _ -> new HashSet<>())
+                            .add(processId);
                 }
             }
         }
@@ -107,9 +111,11 @@ final class MemberOutages {
         String noun = totalCount == 3 * state.getGroups().size() ? " members" : " storage processes";
         for (Map.Entry<Location, Set<String>> zone : downIdsByZone.entrySet()) {
             int downCount = zone.getValue().size();
-            int processCount = processIdsByZone.getOrDefault(zone.getKey(), Set.of()).size();
+            int processCount =
+                    processIdsByZone.getOrDefault(zone.getKey(), Set.of()).size();
             if (zone.getKey().hasZone() && downCount >= 2 && 2 * downCount > processCount) {
-                return downCount + " of the " + processCount + noun + " in zone=" + zone.getKey().formatName() + " are down";
+                return downCount + " of the " + processCount + noun + " in zone="
+                        + zone.getKey().formatName() + " are down";
             }
         }
         int downCount = downIdsByZone.values().stream().mapToInt(Set::size).sum();

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.placement;
 
-import java.util.function.Function;
 import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.membership.GroupSupervisors;
 import io.shardgate.coordinator.membership.PlacementPolicy;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -92,7 +92,7 @@ final class PrimarySpreader {
 
     void spreadPrimaries(long elapsedMillis) {
         zones.clear();
-machinesByName.clear();
+        machinesByName.clear();
         waitReason = "";
         state.getGroups().values().forEach(state.primaryPins::removeEndedPin);
         List<Group> groups = List.copyOf(state.getGroups().values());
@@ -132,7 +132,8 @@ machinesByName.clear();
     }
 
     private static boolean hasZones(Group group) {
-        return group.getMembership().members().stream().allMatch(member -> member.getLocation().hasZone());
+        return group.getMembership().members().stream()
+                .allMatch(member -> member.getLocation().hasZone());
     }
 
     private void addToDomains(Group group, Function<Member, Domain> domainFinder, String relation) {
@@ -172,14 +173,18 @@ machinesByName.clear();
         // A primary without a follower in its region needs a round trip to another region for each commit.
         long regionDifference = countMembersInRegion(group, target) - countMembersInRegion(group, primary);
         if (regionDifference > 0 && hasZones(group)) {
-            candidates.add(new Candidate(group, target, countDifference, primary.nodeId() + " has no follower in its region"));
-        } else if (regionDifference == 0 && countDifference >= 2 && (sourceMachine.equals(targetMachine) || sourceMachine.primaryCount > targetMachine.primaryCount)) {
+            candidates.add(
+                    new Candidate(group, target, countDifference, primary.nodeId() + " has no follower in its region"));
+        } else if (regionDifference == 0
+                && countDifference >= 2
+                && (sourceMachine.equals(targetMachine) || sourceMachine.primaryCount > targetMachine.primaryCount)) {
             String reason = "zone=" + primary.getLocation().formatName() + " has " + getZone(primary).primaryCount
-                    + " primaries and zone=" + target.getLocation().formatName() + " has " + getZone(target).primaryCount;
+                    + " primaries and zone=" + target.getLocation().formatName() + " has "
+                    + getZone(target).primaryCount;
             candidates.add(new Candidate(group, target, countDifference, reason));
         } else if (regionDifference == 0 && machineDifference >= 2) {
-            String reason = state.hosts.getMachineName(primary) + " has " + sourceMachine.primaryCount + " primaries and "
-                    + state.hosts.getMachineName(target) + " has " + targetMachine.primaryCount;
+            String reason = state.hosts.getMachineName(primary) + " has " + sourceMachine.primaryCount
+                    + " primaries and " + state.hosts.getMachineName(target) + " has " + targetMachine.primaryCount;
             candidates.add(new Candidate(group, target, machineDifference, reason));
         }
     }

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.placement;
 
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.coordinator.membership.PlacementPolicy;
 import io.shardgate.coordinator.placement.MemberOutages.Outage;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -12,6 +11,7 @@ import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -64,7 +64,8 @@ final class SpareReplacer {
     }
 
     List<Node> listSpares() {
-        return listNodesWithoutGroup(node -> state.isSpare(node) && (!node.isFurtherMember() || context.writer.getFormatLevel() >= FormatLevels.SHARED_PROCESSES));
+        return listNodesWithoutGroup(node -> state.isSpare(node)
+                && (!node.isFurtherMember() || context.writer.getFormatLevel() >= FormatLevels.SHARED_PROCESSES));
     }
 
     List<String> listWaitReasons() {
@@ -112,8 +113,10 @@ final class SpareReplacer {
         int maxRebuildCount = Math.max(MIN_REBUILD_LIMIT, 3 * state.getGroups().size() * MAX_REBUILD_PERCENT / 100);
         Optional<Node> best = spares.stream()
                 .filter(spare -> findSpareProblem(outage, spare).isEmpty())
-                .min(Comparator.comparing(Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member()))
-                        .thenComparingLong(spare -> -PlacementPolicy.countGroupsInSameProcesses(state, outage.group(), outage.member(), spare))
+                .min(Comparator.comparing(
+                                Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member()))
+                        .thenComparingLong(spare -> -PlacementPolicy.countGroupsInSameProcesses(
+                                state, outage.group(), outage.member(), spare))
                         .thenComparingInt(spare -> copies.getCopyCount(spare.toMember()))
                         .thenComparing(Node::getId));
         String downtime = "it has been down for "

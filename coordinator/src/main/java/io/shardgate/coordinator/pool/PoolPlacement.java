@@ -56,7 +56,10 @@ public final class PoolPlacement {
                 int shardCount = 0;
                 for (Group hostedGroup : state.listGroupsOfProcess(node)) {
                     shardCount += otherShardCount
-                        + pools.stream().mapToInt(pool -> pool.listInitialShardIds(hostedGroup.id).size()).sum();
+                            + pools.stream()
+                                    .mapToInt(pool -> pool.listInitialShardIds(hostedGroup.id)
+                                            .size())
+                                    .sum();
                 }
                 if (shardCount > 0) {
                     requireNodeDescriptors(state, List.of(node.getId()), shardCount);

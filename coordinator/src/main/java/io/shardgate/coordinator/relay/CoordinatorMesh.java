@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.relay;
 
-import io.shardgate.core.runtime.Release;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.coordinator.metadata.MetadataStore;
@@ -8,6 +7,7 @@ import io.shardgate.coordinator.metadata.MetadataStore.Reachability;
 import io.shardgate.core.message.RelayMessage.CoordinatorPing;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.Release;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,7 +54,8 @@ public final class CoordinatorMesh {
         CoordinatorPing ping = new CoordinatorPing(
                 environment.getNodeId(),
                 isElected.getAsBoolean() && reachability != Reachability.UNREACHABLE,
-                List.copyOf(pingsByNodeId.keySet()), Release.VERSION);
+                List.copyOf(pingsByNodeId.keySet()),
+                Release.VERSION);
         listPeers().stream().filter(Peer::isWritable).forEach(peer -> peer.sendMessage(ping));
         environment.scheduleTask(TICK_INTERVAL_NANOS, this::runTicks);
     }

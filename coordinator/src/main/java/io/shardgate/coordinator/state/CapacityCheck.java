@@ -1,10 +1,10 @@
 package io.shardgate.coordinator.state;
 
-import io.shardgate.core.topology.RebuildProgress;
 import static io.shardgate.core.runtime.ByteSizes.formatSize;
 
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.core.topology.NodeCapacity;
+import io.shardgate.core.topology.RebuildProgress;
 import io.shardgate.core.topology.SpaceLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -83,7 +83,11 @@ public final class CapacityCheck {
 
     /** Counts the moves and rebuilds that are running into the processes of {@code target}. */
     public static String findMoveShortage(ClusterState state, Shard shard, Group target) {
-        return findShortage(state, target, sumIncomingMoves(state, target).addShard(shard.getSizeBytes()), group -> sumIncomingMoves(state, group));
+        return findShortage(
+                state,
+                target,
+                sumIncomingMoves(state, target).addShard(shard.getSizeBytes()),
+                group -> sumIncomingMoves(state, group));
     }
 
     /** Checks the descriptors of both children, each of which opens every table file of {@code shard} again. */
@@ -93,7 +97,13 @@ public final class CapacityCheck {
         return group == null
                 ? ""
                 : findFirstShortage(
-                        group, node -> findDescriptorShortage(node, sumIncomingMoves(state, group).addDemand(sumOtherMembers(state, node, other -> sumIncomingMoves(state, other))), children));
+                        group,
+                        node -> findDescriptorShortage(
+                                node,
+                                sumIncomingMoves(state, group)
+                                        .addDemand(
+                                                sumOtherMembers(state, node, other -> sumIncomingMoves(state, other))),
+                                children));
     }
 
     /** Checks that all shards of {@code source} that are not moving fit into the other groups together. */
@@ -118,7 +128,8 @@ public final class CapacityCheck {
             List<Group> targets = targetFinder.apply(shard);
             for (Group target : targets) {
                 Demand demand = demands.getOrDefault(target, Demand.NONE).addShard(shard.getSizeBytes());
-                String targetShortage = findShortage(state, target, demand, group -> demands.getOrDefault(group, Demand.NONE));
+                String targetShortage =
+                        findShortage(state, target, demand, group -> demands.getOrDefault(group, Demand.NONE));
                 // The last target takes what fits nowhere, so that the result names the whole excess.
                 if (targetShortage.isEmpty() || target.id == targets.getLast().id) {
                     demands.put(target, demand);
@@ -145,7 +156,11 @@ public final class CapacityCheck {
 
     /** Checks that the empty {@code node} can hold the shards of {@code group}, even if its space is low afterwards. */
     public static String findRebuildShortage(ClusterState state, Group group, Node node) {
-        return findShortage(node, sumShards(state, group).addDemand(sumOtherMembers(state, node, other -> sumIncomingMoves(state, other))), 0.25);
+        return findShortage(
+                node,
+                sumShards(state, group)
+                        .addDemand(sumOtherMembers(state, node, other -> sumIncomingMoves(state, other))),
+                0.25);
     }
 
     private static Demand sumShards(ClusterState state, Group group) {
@@ -251,8 +266,12 @@ public final class CapacityCheck {
         return demand;
     }
 
-    private static String findShortage(ClusterState state, Group target, Demand demand, Function<Group, Demand> otherDemandFinder) {
-        return findFirstShortage(target, node -> findShortage(node, demand.addDemand(sumOtherMembers(state, node, otherDemandFinder)), MOVE_MARGIN_FACTOR));
+    private static String findShortage(
+            ClusterState state, Group target, Demand demand, Function<Group, Demand> otherDemandFinder) {
+        return findFirstShortage(
+                target,
+                node -> findShortage(
+                        node, demand.addDemand(sumOtherMembers(state, node, otherDemandFinder)), MOVE_MARGIN_FACTOR));
     }
 
     private static String findFirstShortage(Group target, Function<Node, String> shortageFinder) {

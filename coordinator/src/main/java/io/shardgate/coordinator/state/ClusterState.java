@@ -202,7 +202,10 @@ public final class ClusterState {
 
     /** Returns the groups that have a member in the process of {@code node}, and so use its volume and its descriptors. */
     public List<Group> listGroupsOfProcess(Node node) {
-        return node.getProcess().listNodeIds().stream().flatMap(nodeId -> Stream.ofNullable(findGroupOf(nodeId))).distinct().toList();
+        return node.getProcess().listNodeIds().stream()
+                .flatMap(nodeId -> Stream.ofNullable(findGroupOf(nodeId)))
+                .distinct()
+                .toList();
     }
 
     public @Nullable Group findGroupOf(String nodeId) {

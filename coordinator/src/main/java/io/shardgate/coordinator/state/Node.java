@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.state;
 
-import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -10,6 +9,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.shardgate.coordinator.state;
 
-import io.shardgate.core.topology.MemberIds;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.MemberIds;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -21,7 +21,9 @@ public final class NodeHosts {
     /** Uses the form of {@code nodeId} if the node has sent no heartbeat to this coordinator. */
     public String getProcessId(String nodeId) {
         Node node = nodes.get(nodeId);
-        return node == null ? MemberIds.guessProcessId(nodeId) : node.getProcess().processId();
+        return node == null
+                ? MemberIds.guessProcessId(nodeId)
+                : node.getProcess().processId();
     }
 
     /** Returns the name of the host, or else of the process, whose cores {@code member} uses. */

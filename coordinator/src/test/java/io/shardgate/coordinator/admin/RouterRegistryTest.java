@@ -49,7 +49,8 @@ class RouterRegistryTest {
 
     @Test
     void listsTheProblemOfARouterUntilItEnds() {
-        registry.handleHeartbeat(new RecordingPeer(), new RouterHeartbeat("a", false, "its users file is invalid", "0.5.0"));
+        registry.handleHeartbeat(
+                new RecordingPeer(), new RouterHeartbeat("a", false, "its users file is invalid", "0.5.0"));
         assertThat(registry.listProblems()).containsExactly("router a: its users file is invalid");
 
         sendHeartbeat("a", false);

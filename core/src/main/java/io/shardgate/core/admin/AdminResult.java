@@ -1,10 +1,10 @@
 package io.shardgate.core.admin;
 
-import java.util.stream.Stream;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.ReceiptCursor;
 import io.shardgate.core.topology.TransactionPart;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The answer to an {@link AdminCommand}. */
 public sealed interface AdminResult {

@@ -91,7 +91,9 @@ public record ClusterStatus(
             @Tag(60) Location location,
             @Tag(90) @Nullable RebuildProgress rebuild,
             @Tag(80) long lagMillis,
-            @Tag(100) @Nullable NodeCapacity capacity, @Tag(1000) String processId, @Tag(1001) String version) {}
+            @Tag(100) @Nullable NodeCapacity capacity,
+            @Tag(1000) String processId,
+            @Tag(1001) String version) {}
 
     /** Why a term was allocated, such as the reason of a failover or switchover. */
     public record TermChange(

@@ -12,4 +12,5 @@ import io.shardgate.core.codec.Tag;
 public record ProcessStatus(
         @Tag(1) String id,
         @Tag(2) boolean isRunning,
-        @Tag(3) String address, @Tag(4) String version) {}
+        @Tag(3) String address,
+        @Tag(4) String version) {}

@@ -1,7 +1,5 @@
 package io.shardgate.core.file;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -23,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,7 @@ public final class ContinuityFile implements AutoCloseable {
     private final MemorySegment mapping;
 
     private ContinuityFile(Path path, Path dataDirectory, FileChannel channel) throws IOException {
-this.dataDirectory = dataDirectory;
+        this.dataDirectory = dataDirectory;
         this.path = path;
         this.channel = channel;
         this.mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, MAPPED_BYTES, arena);
@@ -112,7 +112,9 @@ this.dataDirectory = dataDirectory;
     /** Like {@link #readContent()}, without the lock, so the file's process may still change the result. */
     static synchronized byte @Nullable [] readContent(Path path) throws IOException {
         ContinuityFile openFile = OPEN_FILES.get(path.toAbsolutePath());
-        return openFile != null ? openFile.readContent() : decodeCopies(MemorySegment.ofArray(Arrays.copyOf(Files.readAllBytes(path), MAPPED_BYTES)), path);
+        return openFile != null
+                ? openFile.readContent()
+                : decodeCopies(MemorySegment.ofArray(Arrays.copyOf(Files.readAllBytes(path), MAPPED_BYTES)), path);
     }
 
     /** Returns null if nothing was written, or if both copies are damaged. */

@@ -1,6 +1,5 @@
 package io.shardgate.core.message;
 
-import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
@@ -13,6 +12,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
@@ -110,7 +110,7 @@ public sealed interface ControlMessage extends Message {
             @Tag(700) long retainedContinuityId,
             @Tag(740) long emptyDirectoryId,
             @Tag(805) List<Integer> peerSilenceMillis,
- @Tag(1000) @Nullable ProcessDescription process)
+            @Tag(1000) @Nullable ProcessDescription process)
             implements ControlMessage {}
 
     /**

@@ -44,7 +44,8 @@ public sealed interface MapMessage extends Message {
     record RouterHeartbeat(
             @Tag(1) String routerId,
             @Tag(2) boolean isStopping,
-            @Tag(3) String problem, @Tag(1000) String version) implements MapMessage {}
+            @Tag(3) String problem,
+            @Tag(1000) String version) implements MapMessage {}
 
     /** Tells every coordinator that a TLS certificate of a process expires soon, or has expired. It has no answer. */
     @Tag(value = 136, level = 4)

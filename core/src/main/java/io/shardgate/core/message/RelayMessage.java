@@ -38,7 +38,9 @@ public sealed interface RelayMessage extends Message {
     record CoordinatorPing(
             @Tag(1) String nodeId,
             @Tag(2) boolean isReachableLeader,
-            @Tag(3) List<String> heardNodeIds, @Tag(4) String version) implements RelayMessage {}
+            @Tag(3) List<String> heardNodeIds,
+            @Tag(4) String version)
+            implements RelayMessage {}
 
     static byte[] encodePayload(Message message) {
         return ByteBufUtil.getBytes(MessageCodec.writeMessage(Unpooled.buffer(), message));

@@ -16,7 +16,9 @@ public final class MemberIds {
     }
 
     public static List<String> listNodeIds(String processId, int memberCount) {
-        return IntStream.range(0, memberCount).mapToObj(index -> formatNodeId(processId, index)).toList();
+        return IntStream.range(0, memberCount)
+                .mapToObj(index -> formatNodeId(processId, index))
+                .toList();
     }
 
     /** Inverts {@link #formatNodeId}. The ID of a process may have the same form, so a {@link ProcessDescription} takes precedence. */

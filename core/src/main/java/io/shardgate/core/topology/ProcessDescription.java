@@ -9,7 +9,10 @@ import java.util.List;
  * @param processId the node ID of its first member
  * @param version its release; empty if that is unknown
  */
-public record ProcessDescription(@Tag(1) String processId, @Tag(2) int memberCount, @Tag(3) String version) {
+public record ProcessDescription(
+        @Tag(1) String processId,
+        @Tag(2) int memberCount,
+        @Tag(3) String version) {
     public List<String> listNodeIds() {
         return MemberIds.listNodeIds(processId, memberCount);
     }

@@ -43,7 +43,10 @@ public final class FileDeleter implements AutoCloseable {
 
     /** Resumes the deletion of the content of {@code trashDirectory}. */
     public FileDeleter(Path trashDirectory) throws IOException {
-        this(trashDirectory, new SpaceReserve(DurableFiles.createDirectories(requireNonNull(trashDirectory.toAbsolutePath().getParent()))));
+        this(
+                trashDirectory,
+                new SpaceReserve(DurableFiles.createDirectories(
+                        requireNonNull(trashDirectory.toAbsolutePath().getParent()))));
     }
 
     /** Uses {@code reserve} instead of one beside {@code trashDirectory}. */

@@ -1,10 +1,8 @@
 package io.shardgate.disk.store;
 
-import java.util.Optional;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
-import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.row.RowCodec;
 import io.shardgate.disk.file.DirectIo;
@@ -12,9 +10,9 @@ import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -50,15 +48,11 @@ public final class StoreCatalog implements AutoCloseable {
      * Failing reads are damage of a store only if a file in {@code referenceDirectory} is readable.
      */
     public record Settings(
-            Path directory,
-            Path temporaryDirectory,
-            Path referenceDirectory,
-            String nodeId, String transferAddress) {}
-
+            Path directory, Path temporaryDirectory, Path referenceDirectory, String nodeId, String transferAddress) {}
 
     /** Deletes the directories of incomplete and replaced stores. */
     public StoreCatalog(Settings settings, FileDeleter deleter, StoreEngine engine) throws IOException {
-this.engine = engine;
+        this.engine = engine;
         this.directory = DurableFiles.createDirectories(settings.directory());
         this.deleter = deleter;
         verifier = new FileVerifier(DirectIo.detectSupport(settings.temporaryDirectory()));
@@ -226,8 +220,12 @@ this.engine = engine;
 
     private RocksShardStore openInstance(StoreId storeId, Path path, boolean isNew) throws RocksDBException {
         deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
-        RocksShardStore store =
-                new RocksShardStore(storeId, path, isNew, context, () -> Optional.ofNullable(openStoresById.remove(storeId)).ifPresent(engine.openStores::remove));
+        RocksShardStore store = new RocksShardStore(
+                storeId,
+                path,
+                isNew,
+                context,
+                () -> Optional.ofNullable(openStoresById.remove(storeId)).ifPresent(engine.openStores::remove));
         engine.openStores.add(store);
         openStoresById.put(storeId, store);
         context.maintenance().recordWrite(0);

@@ -43,7 +43,7 @@ public final class StoreMerger implements AutoCloseable {
             linkStore(quarantines.get(index), StoreCatalog.getPath(inputDirectory, new StoreId(index, 0), 0));
         }
         inputEngine = createEngine();
- inputs = openCatalog(inputDirectory, inputEngine);
+        inputs = openCatalog(inputDirectory, inputEngine);
         inputs.getResources().disableBackgroundReads();
         for (int index = 0; index < quarantines.size(); index++) {
             try {
@@ -63,7 +63,8 @@ public final class StoreMerger implements AutoCloseable {
     /** Returns the directory of a closed store with every row of {@code copies}, which are at the same sequence. */
     public Path mergeCopies(List<ShardStore> copies) throws IOException {
         Path outputDirectory = directory.resolve("output");
-        try (StoreEngine engine = createEngine(); StoreCatalog outputs = openCatalog(outputDirectory, engine)) {
+        try (StoreEngine engine = createEngine();
+                StoreCatalog outputs = openCatalog(outputDirectory, engine)) {
             RowCopier copier = new RowCopier(
                     outputs.openStore(OUTPUT_ID), copies.getFirst().getAppliedSequence());
             byte[] roundStartKey;
@@ -83,7 +84,7 @@ public final class StoreMerger implements AutoCloseable {
     @Override
     public void close() throws IOException {
         inputs.close();
-inputEngine.close();
+        inputEngine.close();
         deleter.deleteIfExists(directory);
     }
 
@@ -96,11 +97,9 @@ inputEngine.close();
         // Failing reads count as damage only while a file in the reference directory is readable.
         StoreDirectory.writeFormatFile(temporaryDirectory);
         return new StoreCatalog(
-                new StoreCatalog.Settings(
-                        catalogDirectory,
-                        temporaryDirectory,
-                        temporaryDirectory,
-                        "", ""), deleter, engine);
+                new StoreCatalog.Settings(catalogDirectory, temporaryDirectory, temporaryDirectory, "", ""),
+                deleter,
+                engine);
     }
 
     private static void linkStore(Path source, Path target) throws IOException {

@@ -29,7 +29,7 @@ record CatalogFixture(FileDeleter deleter, StoreEngine engine, StoreCatalog cata
     @Override
     public void close() {
         catalog.close();
-engine.close();
+        engine.close();
         deleter.close();
     }
 }

@@ -1,11 +1,8 @@
 package io.shardgate.server.restore;
 
-import io.shardgate.server.MemberDirectories;
 import io.shardgate.coordinator.zookeeper.DatabaseContents;
-import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.file.DurableFiles;
-import io.shardgate.disk.file.StateFiles;
-import io.shardgate.storage.state.LocalMember;
+import io.shardgate.server.MemberDirectories;
 import io.shardgate.storage.state.MemberIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,7 +14,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the manifest of data directories, and changes nothing in them. */
 public final class BackupInspector {
@@ -29,11 +25,14 @@ public final class BackupInspector {
             return BackupManifest.readFile(path);
         }
         List<BackupManifest> parts = new ArrayList<>();
-        for (Path directory : isDataDirectory(path) || Files.isDirectory(path.resolve("members")) ? List.of(path) : DurableFiles.listDirectory(path)) {
+        for (Path directory : isDataDirectory(path) || Files.isDirectory(path.resolve("members"))
+                ? List.of(path)
+                : DurableFiles.listDirectory(path)) {
             for (Path memberDirectory : MemberDirectories.listDirectories(directory)) {
- if (isDataDirectory(memberDirectory)) {
-                parts.add(inspectDirectory(memberDirectory));
-            }}
+                if (isDataDirectory(memberDirectory)) {
+                    parts.add(inspectDirectory(memberDirectory));
+                }
+            }
         }
         if (parts.isEmpty()) {
             throw new IOException("path=" + path + " has no data directory of a storage node or a coordinator");

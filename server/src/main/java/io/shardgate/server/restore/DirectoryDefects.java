@@ -1,12 +1,12 @@
 package io.shardgate.server.restore;
 
-import io.shardgate.server.MemberDirectories;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.disk.file.StateFiles;
 import io.shardgate.disk.log.LogRange;
 import io.shardgate.disk.store.StoreCatalog;
 import io.shardgate.disk.store.StoreInspector;
+import io.shardgate.server.MemberDirectories;
 import io.shardgate.storage.state.GroupSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,8 +25,8 @@ final class DirectoryDefects {
     static List<String> listDefects(Path directory, Set<String> fileNames) throws IOException {
         try {
             LogRange log = LogRange.inspectDirectory(directory.resolve("live/log"));
-            byte[] content =
-                    StateFiles.inspectFile(directory.resolve(MemberDirectories.STATE_DIRECTORY), GroupSnapshot.FILE_NAME);
+            byte[] content = StateFiles.inspectFile(
+                    directory.resolve(MemberDirectories.STATE_DIRECTORY), GroupSnapshot.FILE_NAME);
             if (content == null) {
                 return log.firstIndex() == 1 && log.lastIndex() > 0 ? List.of() : List.of("lacks its group state");
             }

@@ -1,19 +1,15 @@
 package io.shardgate.server.restore;
 
-import io.shardgate.server.StorageProcessSettings;
-import io.shardgate.core.topology.MemberIds;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.TreeSet;
-import java.util.Set;
-import io.shardgate.server.MemberDirectories;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.topology.MemberIds;
 import io.shardgate.disk.file.DataDirectory;
 import io.shardgate.disk.file.StateFiles;
+import io.shardgate.server.MemberDirectories;
 import io.shardgate.server.RecordedCoordinators;
+import io.shardgate.server.StorageProcessSettings;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberIdentity;
 import java.io.IOException;
@@ -21,10 +17,14 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -116,7 +116,7 @@ public final class DirectoryRestore {
                     DurableFiles.syncFile(file);
                 }
                 RecordedCoordinators.forgetAddresses(path);
-RecordedCoordinators.forgetAddresses(requireNonNull(processDirectoriesByMemberDirectory.get(path)));
+                RecordedCoordinators.forgetAddresses(requireNonNull(processDirectoriesByMemberDirectory.get(path)));
                 StateFiles state = new StateFiles(path.resolve(MemberDirectories.STATE_DIRECTORY), _ -> {});
                 byte[] content = requireNonNull(
                         StateFiles.inspectFile(path.resolve(MemberDirectories.STATE_DIRECTORY), LocalMember.FILE_NAME));
@@ -147,7 +147,8 @@ RecordedCoordinators.forgetAddresses(requireNonNull(processDirectoriesByMemberDi
     private List<Path> listExpectedDirectories(Path dataDirectory, Path directory, String nodeId) {
         String processId = directory.equals(dataDirectory) ? nodeId : MemberIds.guessProcessId(nodeId);
         return IntStream.range(0, StorageProcessSettings.MAX_MEMBER_COUNT)
-                .filter(index -> manifest.findStorageCopy(MemberIds.formatNodeId(processId, index)).isPresent())
+                .filter(index -> manifest.findStorageCopy(MemberIds.formatNodeId(processId, index))
+                        .isPresent())
                 .mapToObj(index -> MemberDirectories.getDirectory(dataDirectory, index))
                 .toList();
     }

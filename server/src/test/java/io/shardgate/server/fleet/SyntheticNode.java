@@ -212,7 +212,9 @@ final class SyntheticNode implements StateMachine {
                 0,
                 FormatLevels.MAX_SUPPORTED,
                 0,
-                0, List.of(), null);
+                0,
+                List.of(),
+                null);
         if (elected != null) {
             elected.sendMessage(heartbeat);
         } else {

@@ -1,10 +1,10 @@
 package io.shardgate.server.restore;
 
-import io.shardgate.server.MemberDirectories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.server.MemberDirectories;
 import io.shardgate.storage.state.MemberIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -20,7 +20,8 @@ public record ClusterSettings(
         DiskSettings disk,
         StorageLimits limits,
         PlacementSettings placement,
-        PoolSettings pools, int membersPerProcess) {
+        PoolSettings pools,
+        int membersPerProcess) {
     public static ClusterSettings createDefault(int groupCount, int routerCount, int shardCount) {
         return new ClusterSettings(
                 groupCount,
@@ -31,7 +32,8 @@ public record ClusterSettings(
                 DiskSettings.DEFAULT,
                 StorageLimits.DEFAULT,
                 PlacementSettings.DEFAULT,
-                PoolSettings.NONE, 1);
+                PoolSettings.NONE,
+                1);
     }
 
     public ClusterSettings withBehavior(TimingSettings newTiming, DiskSettings newDisk, StorageLimits newLimits) {
@@ -43,7 +45,9 @@ public record ClusterSettings(
                 newTiming,
                 newDisk,
                 newLimits,
-                placement, pools, membersPerProcess);
+                placement,
+                pools,
+                membersPerProcess);
     }
 
     /** Returns whether a spare replaces a member within the duration of a simulation. */
@@ -53,16 +57,44 @@ public record ClusterSettings(
 
     public ClusterSettings withPlacement(PlacementSettings newPlacement) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement, pools, membersPerProcess);
+                groupCount,
+                routerCount,
+                shardCount,
+                primarySilenceMillis,
+                timing,
+                disk,
+                limits,
+                newPlacement,
+                pools,
+                membersPerProcess);
     }
 
     public ClusterSettings withPools(PoolSettings newPools) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, placement, newPools, membersPerProcess);
+                groupCount,
+                routerCount,
+                shardCount,
+                primarySilenceMillis,
+                timing,
+                disk,
+                limits,
+                placement,
+                newPools,
+                membersPerProcess);
     }
 
     public ClusterSettings withMembersPerProcess(int memberCount) {
-        return new ClusterSettings(Math.max(groupCount, memberCount), routerCount, shardCount, primarySilenceMillis, timing, disk, limits, placement, pools, memberCount);
+        return new ClusterSettings(
+                Math.max(groupCount, memberCount),
+                routerCount,
+                shardCount,
+                primarySilenceMillis,
+                timing,
+                disk,
+                limits,
+                placement,
+                pools,
+                memberCount);
     }
 
     public int getDefaultShardCount() {
@@ -79,6 +111,7 @@ public record ClusterSettings(
                 DiskSettings.createRandom(random),
                 StorageLimits.createRandom(random),
                 PlacementSettings.DEFAULT,
-                PoolSettings.NONE, 1);
+                PoolSettings.NONE,
+                1);
     }
 }

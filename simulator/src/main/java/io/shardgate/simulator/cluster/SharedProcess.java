@@ -37,5 +37,4 @@ final class SharedProcess {
         }
         return shares.get(members.indexOf(member));
     }
-
 }

@@ -104,7 +104,10 @@ public final class SimulatedCluster {
 
     /** Adds a stopped host with an empty disk, which can replace a member of {@code groupId}. */
     public StorageHost addStorageHost(int groupId) {
-        return addMember(groupId, new SharedProcess("storage-" + groupId + "-" + groups.get(groupId).size()));
+        return addMember(
+                groupId,
+                new SharedProcess(
+                        "storage-" + groupId + "-" + groups.get(groupId).size()));
     }
 
     /** Like {@link #addStorageHost}, for a further member in the stopped process of {@code member}. */
@@ -127,7 +130,8 @@ public final class SimulatedCluster {
      * keeps running on its connections. With {@code hasSameAddress}, new connections reach the duplicate.
      */
     public StorageHost addDuplicateHost(StorageHost formerHost, DiskImage image, boolean hasSameAddress) {
-        StorageHost duplicate = new StorageHost(this, formerHost.getGroupId(), formerHost.getNodeId(), formerHost.sharedProcess);
+        StorageHost duplicate =
+                new StorageHost(this, formerHost.getGroupId(), formerHost.getNodeId(), formerHost.sharedProcess);
         duplicate.replaceImage(image);
         duplicate.setLocation(formerHost.getLocation());
         duplicate.changeAddress(hasSameAddress ? formerHost.getAddress() : network.allocateAddress());

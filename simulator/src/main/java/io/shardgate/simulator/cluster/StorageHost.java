@@ -70,7 +70,7 @@ public final class StorageHost extends DiskHost {
                 newProcess,
                 openDisk(newProcess),
                 createSettings(),
- sharedProcess.openShare(this),
+                sharedProcess.openShare(this),
                 cluster.getArchive().createFactory(newProcess),
                 clock);
     }

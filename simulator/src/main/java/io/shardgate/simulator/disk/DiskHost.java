@@ -154,14 +154,16 @@ public abstract class DiskHost extends Host {
     /** Limits the size of the volume; 0 removes the limit. Once it is full, every write that needs space throws. */
     public final void setVolumeBytes(long byteCount) {
         for (DiskHost member : listVolumeUsers()) {
-        member.volumeBytes = byteCount;
-        member.volumeLimitCount += byteCount > 0 ? 1 : 0;
+            member.volumeBytes = byteCount;
+            member.volumeLimitCount += byteCount > 0 ? 1 : 0;
         }
     }
 
     /** Returns the size of the files of all members of the process. */
     public final long getVolumeUsedBytes() {
-        return listVolumeUsers().stream().mapToLong(member -> member.image.getUsedBytes()).sum();
+        return listVolumeUsers().stream()
+                .mapToLong(member -> member.image.getUsedBytes())
+                .sum();
     }
 
     private List<DiskHost> listVolumeUsers() {

@@ -1,7 +1,5 @@
 package io.shardgate.simulator.runtime;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -9,6 +7,8 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.topology.Location;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with an address and a wall clock. It runs at most one process at a time. */
@@ -122,7 +122,10 @@ public abstract class Host {
     /** Makes {@code members} exit, lose power and pause together. */
     public static void shareProcess(List<? extends Host> members) {
         for (Host member : members) {
-            member.siblings = members.stream().filter(other -> !other.equals(member)).<Host>map(other -> other).toList();
+            member.siblings = members.stream()
+                    .filter(other -> !other.equals(member))
+                    .<Host>map(other -> other)
+                    .toList();
         }
     }
 
@@ -237,8 +240,8 @@ public abstract class Host {
             stoppedProcess.stopProcess(disconnectDelayNanos);
             handleExit(failure);
             if (exitListener != null) {
-exitListener.run();
-}
+                exitListener.run();
+            }
         }
     }
 

@@ -70,7 +70,7 @@ public final class CachePolicy {
     private long thresholdExpiryPosition;
 
     /** {@code plannedBytes} sizes the table of hash tags. */
- CachePolicy(EntryRing ring, long plannedBytes, LongSupplier recordCount) {
+    CachePolicy(EntryRing ring, long plannedBytes, LongSupplier recordCount) {
         this.ring = ring;
         this.recordCount = recordCount;
         tags = new HashTagTable((plannedBytes - ring.getSlackBytes()) / BYTES_PER_TAG_SLOT, clock);

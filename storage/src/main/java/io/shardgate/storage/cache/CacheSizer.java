@@ -46,9 +46,15 @@ public final class CacheSizer {
         updateNanos = nowNanos;
         SegmentRing segments = cache.getSegments();
         long limitBytes = share.getCacheBudget()
-                .updateLimit(share.getMemberIndex(), Math.min(cache.getHeldBytes(), cache.getLimitBytes()), load, segments.getTotalBytes(), segments.getMinBytes());
+                .updateLimit(
+                        share.getMemberIndex(),
+                        Math.min(cache.getHeldBytes(), cache.getLimitBytes()),
+                        load,
+                        segments.getTotalBytes(),
+                        segments.getMinBytes());
         cache.approachLimit(limitBytes, SHRINK_STEP_BYTES);
         long delayNanos = lookupCount == 0 ? IDLE_INTERVAL_NANOS : ACTIVE_INTERVAL_NANOS;
-        environment.scheduleTask(cache.getLimitBytes() > limitBytes ? SHRINK_INTERVAL_NANOS : delayNanos, this::updateLimit);
+        environment.scheduleTask(
+                cache.getLimitBytes() > limitBytes ? SHRINK_INTERVAL_NANOS : delayNanos, this::updateLimit);
     }
 }

@@ -23,7 +23,7 @@ final class EntryRing {
     private long limitBytes;
 
     EntryRing(SegmentRing segments, long limitBytes) {
-this.limitBytes = limitBytes;
+        this.limitBytes = limitBytes;
         this.segments = segments;
         capacityBytes = segments.getAddressSpaceBytes();
         samplePositions =
@@ -81,7 +81,7 @@ this.limitBytes = limitBytes;
             throw new IllegalStateException("usedBytes=" + getUsedBytes() + " exceeds limitBytes=" + limitBytes);
         }
         for (; nextSamplePosition < endPosition; nextSampleNumber++) {
-nextSamplePosition += Math.ceilDiv(getMaxUsedBytes(), samplePositions.length);
+            nextSamplePosition += Math.ceilDiv(getMaxUsedBytes(), samplePositions.length);
             samplePositions[(int) (nextSampleNumber % samplePositions.length)] = position;
         }
         segments.prepareSegment(position % capacityBytes);

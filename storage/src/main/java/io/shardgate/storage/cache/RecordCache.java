@@ -1,6 +1,5 @@
 package io.shardgate.storage.cache;
 
-import io.shardgate.storage.runtime.CacheBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -9,6 +8,7 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.runtime.CacheBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -71,7 +71,8 @@ public final class RecordCache {
      * @param deferredExecutor runs a task on the event loop, after the current command
      */
     public RecordCache(
-            long totalBytes, CacheBudget budget,
+            long totalBytes,
+            CacheBudget budget,
             RowCodec codec,
             IntFunction<ByteBuffer> allocator,
             Worker worker,

@@ -1,8 +1,8 @@
 package io.shardgate.storage.cache;
 
-import io.shardgate.storage.runtime.CacheBudget;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.storage.runtime.CacheBudget;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +32,8 @@ final class SegmentRing {
         this.budget = budget;
         this.worker = worker;
         this.allocator = allocator;
-        segmentShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(
-                Math.clamp(totalBytes / budget.getMemberCount() / MIN_SEGMENT_COUNT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)));
+        segmentShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(Math.clamp(
+                totalBytes / budget.getMemberCount() / MIN_SEGMENT_COUNT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)));
         maxSegmentCount = (int) Math.max(MIN_SEGMENT_COUNT / 2, totalBytes >>> segmentShift);
         segments = new ByteBuffer[maxSegmentCount + SPARE_ADDRESS_SEGMENTS];
         // The first allocation also links native code, which no request should wait for.

@@ -41,11 +41,14 @@ public final class CacheBudget {
      * @param totalBytes the memory of all caches
      * @param minBytes the lowest limit of any cache
      */
-    public synchronized long updateLimit(int memberIndex, long memberBytes, double load, long totalBytes, long minBytes) {
+    public synchronized long updateLimit(
+            int memberIndex, long memberBytes, double load, long totalBytes, long minBytes) {
         heldBytes[memberIndex] = memberBytes;
         loads[memberIndex] = load;
         double maxLoad = Arrays.stream(loads).max().orElseThrow();
-        double[] weights = Arrays.stream(loads).map(other -> maxLoad == 0 ? 1 : Math.clamp(other / maxLoad / LOAD_RATIO, LOAD_RATIO, 1)).toArray();
+        double[] weights = Arrays.stream(loads)
+                .map(other -> maxLoad == 0 ? 1 : Math.clamp(other / maxLoad / LOAD_RATIO, LOAD_RATIO, 1))
+                .toArray();
         long lowBytes = minBytes;
         // A member takes memory only after its holder has released it.
         long highBytes = totalBytes - (Arrays.stream(heldBytes).sum() - memberBytes);
@@ -95,7 +98,8 @@ public final class CacheBudget {
 
     /** Returns whether the caller must allocate a segment ahead of its use, and pass it to {@link #finishAllocation}. */
     public synchronized boolean beginAllocation(int maxPreparedCount, int maxSegmentCount) {
-        if (segmentCount >= maxSegmentCount || preparedCount >= Math.clamp(segmentCount - preparedCount, 1, maxPreparedCount)) {
+        if (segmentCount >= maxSegmentCount
+                || preparedCount >= Math.clamp(segmentCount - preparedCount, 1, maxPreparedCount)) {
             return false;
         }
         segmentCount++;

@@ -22,7 +22,8 @@ public record NodeContext(
         RemoteClock coordinatorClock,
         OutvotedClocks outvotedClocks,
         ClockHistoryTracker clockHistory,
-        SpaceGuard space, ProcessShare share) {
+        SpaceGuard space,
+        ProcessShare share) {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeContext.class);
 
     public static final long MILLISECOND = 1_000_000;

@@ -13,7 +13,7 @@ public final class ProcessShare {
     private final CacheBudget cacheBudget;
 
     private ProcessShare(ProcessDescription process, int memberIndex, VolumeBudget volume, CacheBudget cacheBudget) {
-this.cacheBudget = cacheBudget;
+        this.cacheBudget = cacheBudget;
         this.process = process;
         this.memberIndex = memberIndex;
         this.volume = volume;
@@ -24,7 +24,9 @@ this.cacheBudget = cacheBudget;
         ProcessDescription process = new ProcessDescription(processId, memberCount, Release.VERSION);
         VolumeBudget volume = new VolumeBudget(memberCount);
         CacheBudget cacheBudget = new CacheBudget(memberCount);
-        return IntStream.range(0, memberCount).mapToObj(index -> new ProcessShare(process, index, volume, cacheBudget)).toList();
+        return IntStream.range(0, memberCount)
+                .mapToObj(index -> new ProcessShare(process, index, volume, cacheBudget))
+                .toList();
     }
 
     public ProcessDescription getProcess() {

@@ -98,7 +98,7 @@ public final class SpaceGuard {
     private long blockedCopyNanos;
 
     public SpaceGuard(Environment environment, Disk disk, ProcessShare share) {
- this.share = share;
+        this.share = share;
         this.environment = environment;
         this.disk = disk;
         this.levelChangeNanos = environment.getNanoTime();
@@ -171,7 +171,8 @@ public final class SpaceGuard {
             runningCopies.removeIf(RunningCopy::recordMeasurement);
             updateCopyBytes(0);
         }
-        long availableBytes = space.getAvailableBytes() - share.updateWriteBytes(unappliedBytes + 2 * (previousAppendedBytes + appendedBytes));
+        long availableBytes = space.getAvailableBytes()
+                - share.updateWriteBytes(unappliedBytes + 2 * (previousAppendedBytes + appendedBytes));
         long minAvailableBytes = space.getMinAvailableBytes();
         appendBudgetBytes = availableBytes - minAvailableBytes / 2;
         canAppendWrites = availableBytes >= minAvailableBytes / (canAppendWrites ? 2 : 1);
@@ -212,7 +213,8 @@ public final class SpaceGuard {
                 running -> running.copy.equals(previous) || running.copy.getState() == CheckpointCopy.State.FAILED);
         VolumeSpace space = disk.getVolumeSpace();
         long requiredBytes =
-                updateCopyBytes(checkpoint.byteCount() - (previous == null ? 0 : previous.getCopiedBytes())) + getCopyHeadroomBytes();
+                updateCopyBytes(checkpoint.byteCount() - (previous == null ? 0 : previous.getCopiedBytes()))
+                        + getCopyHeadroomBytes();
         if (requiredBytes > space.freeBytes()) {
             updateCopyBytes(0);
             if (getBlockedCopyBytes() == 0) {

@@ -1,7 +1,7 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.storage.cache.CacheSizer;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.cache.CacheSizer;
 import io.shardgate.storage.cache.RecordCache;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.function.LongConsumer;
@@ -18,7 +18,8 @@ record ReplicaContext(
         this(
                 node,
                 new RecordCache(
-                        node.settings().rowCacheBytes(), node.share().getCacheBudget(),
+                        node.settings().rowCacheBytes(),
+                        node.share().getCacheBudget(),
                         node.disk().getRowCodec(),
                         node.environment()::allocateCacheMemory,
                         (allocation, callback) ->
@@ -31,6 +32,6 @@ record ReplicaContext(
                         .createCounter(
                                 "shardgate_loaded_record_bytes_total",
                                 "Uncompressed bytes that worker threads read from the stores"));
-CacheSizer.startUpdates(node.environment(), cache, node.share());
+        CacheSizer.startUpdates(node.environment(), cache, node.share());
     }
 }

@@ -47,7 +47,9 @@ class CacheSizerTest {
         runLoad(10, 2 * PAGES_OF_ALL_MEMORY, 0);
         runLoad(5, 2 * PAGES_OF_ALL_MEMORY, 2 * PAGES_OF_ALL_MEMORY);
 
-        assertThat(caches).allSatisfy(cache -> assertThat(cache.getLimitBytes()).isBetween(TOTAL_BYTES * 45L / 100, TOTAL_BYTES * 55L / 100));
+        assertThat(caches)
+                .allSatisfy(cache ->
+                        assertThat(cache.getLimitBytes()).isBetween(TOTAL_BYTES * 45L / 100, TOTAL_BYTES * 55L / 100));
         assertThat(allocatedBytes).isLessThanOrEqualTo(TOTAL_BYTES / 10 * 11);
     }
 
@@ -91,7 +93,10 @@ class CacheSizerTest {
 
     @SuppressWarnings("ReferenceEquality")
     private void readPage(int memberIndex, int pageNumber) {
-        byte[] key = ByteBuffer.allocate(5).put(RowTables.PERMANENT_REQUESTS).putInt(pageNumber).array();
+        byte[] key = ByteBuffer.allocate(5)
+                .put(RowTables.PERMANENT_REQUESTS)
+                .putInt(pageNumber)
+                .array();
         byte[] expected = new byte[PAGE_BYTES];
         Arrays.fill(expected, (byte) (2 * pageNumber + memberIndex));
         RecordCache cache = caches.get(memberIndex);

@@ -1,6 +1,5 @@
 package io.shardgate.storage.cache;
 
-import io.shardgate.storage.runtime.CacheBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.row.Field;
@@ -11,6 +10,7 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.runtime.CacheBudget;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -156,7 +156,9 @@ class RecordCacheTest {
 
     private static RecordCache createCache(long capacityBytes) {
         return new RecordCache(
-capacityBytes, new CacheBudget(1), RowCodec.IDENTITY,
+                capacityBytes,
+                new CacheBudget(1),
+                RowCodec.IDENTITY,
                 ByteBuffer::allocateDirect,
                 (allocation, callback) -> callback.accept(allocation.get()),
                 _ -> {});

@@ -17,8 +17,12 @@ import org.junit.jupiter.api.Test;
 class SpaceGuardSharingTest {
     private static final long SIX_GIGABYTES = 6_000_000_000L;
 
-    private final CheckpointCopy runningCopy = createStub(CheckpointCopy.class, Map.of("getState", CheckpointCopy.State.RUNNING, "getCopiedBytes", 0L, "equals", false));
-    private final Disk disk = createStub(Disk.class, Map.of("getVolumeSpace", new VolumeSpace(10_000_000_000L, 20_000_000_000L), "startCopy", runningCopy));
+    private final CheckpointCopy runningCopy = createStub(
+            CheckpointCopy.class,
+            Map.of("getState", CheckpointCopy.State.RUNNING, "getCopiedBytes", 0L, "equals", false));
+    private final Disk disk = createStub(
+            Disk.class,
+            Map.of("getVolumeSpace", new VolumeSpace(10_000_000_000L, 20_000_000_000L), "startCopy", runningCopy));
     private final List<SpaceGuard> guards = ProcessShare.createShares("storage", 2).stream()
             .map(share -> new SpaceGuard(new FakeEnvironment(1), disk, share))
             .toList();
@@ -43,6 +47,9 @@ class SpaceGuardSharingTest {
     }
 
     private static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethodName) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> resultsByMethodName.get(method.getName())));
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, method, _) -> resultsByMethodName.get(method.getName())));
     }
 }
