@@ -69,7 +69,7 @@ public final class CacheBudget {
         for (int index = 0; index < weights.length; index++) {
             if (index != memberIndex) {
                 double entitledBytes = limitBytes * weights[index] / weights[memberIndex];
-                byteCount += Math.max(minBytes, Math.min(GROWTH_FACTOR * heldBytes[index], entitledBytes));
+                byteCount += Math.max((double) minBytes, Math.min(GROWTH_FACTOR * heldBytes[index], entitledBytes));
             }
         }
         return byteCount;
