@@ -133,10 +133,7 @@ public final class StorageProcess extends ServerProcess {
     private StorageMember createMember(MemberSlot slot, FileDisk disk) {
         String suffix = slot.index == 0 ? "" : "-" + slot.index;
         String[] labels = slots.size() == 1 ? new String[0] : new String[] {"member", slot.nodeId};
-        Consumer<Throwable> failureHandler = cause -> {
-            slot.recordFailure(cause);
-            handleFailure(cause);
-        };
+        Consumer<Throwable> failureHandler = cause -> handleMemberFailure(slot, cause);
         NettyEnvironment transferEnvironment =
                 createEnvironment("transfer" + suffix, slot.identity, Service.TRANSFER, failureHandler, labels);
         if (slot.index == 0) {
@@ -185,8 +182,18 @@ public final class StorageProcess extends ServerProcess {
                 "shardgate_disk_size_bytes", "Size of the data directory's file system", directory::getTotalSpace);
     }
 
+    /** A failure that no member has reported justifies a restart only if there is one member. */
     @Override
     void handleFailure(Throwable cause) {
+        if (slots.size() == 1) {
+            handleMemberFailure(slots.getFirst(), cause);
+        } else {
+            super.handleFailure(cause);
+        }
+    }
+
+    private void handleMemberFailure(MemberSlot slot, Throwable cause) {
+        slot.recordFailure(cause);
         if (isVolumeFull(cause) && !members.isEmpty()) {
             if (isReopening.compareAndSet(false, true)) {
                 startRestartThread("reopen", () -> reopenFiles(cause));
