@@ -146,7 +146,6 @@ final class DataCommands {
                 client.getClientHash(),
                 pending.deadlineNanos,
                 session == null ? null : session.token(),
-                false,
                 0);
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN

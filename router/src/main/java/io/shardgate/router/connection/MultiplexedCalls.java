@@ -269,10 +269,7 @@ final class MultiplexedCalls {
         router.submitRequest(request, call);
     }
 
-    /**
-     * Returns the entry of a call that is refused as invalid, because a client of 0.3.0 discards its own after such an error without a
-     * sequence. A client never unfolds a folded entry that it gets back, so one that keeps its own gets none.
-     */
+    /** Returns the unfolded entry of an invalid call, because a client folds its own after an error without one. */
     private long findUnchangedEntry(Arrival arrival) {
         if (arrival.arguments().length <= getCommandIndex()) {
             return NO_SEQUENCE;
@@ -280,7 +277,7 @@ final class MultiplexedCalls {
         try {
             long sequence = CallEntries.parseEntries(arrival.arguments()[2], supportsEntries, router.getClusterId())
                     .sequence();
-            return Math.max(NO_SEQUENCE, supportsEntries ? FoldedSequences.discardIfFolded(sequence) : sequence);
+            return Math.max(NO_SEQUENCE, FoldedSequences.discardIfFolded(sequence));
         } catch (CommandException _) {
             return NO_SEQUENCE;
         }
@@ -359,7 +356,6 @@ final class MultiplexedCalls {
                 client.getClientHash(),
                 clientDeadlineNanos,
                 entries.participantEntries(),
-                !supportsEntries,
                 supportsEntries && requestId != null && !command.isWrite() ? parseReadId(requestId) : 0);
     }
 
