@@ -42,14 +42,10 @@ public final class JvmOptions {
         }
         if (role == Role.STORAGE) {
             // The record cache is in direct buffers, whose default limit is that of the heap.
-<<<<<<< HEAD
             options.add("-XX:MaxDirectMemorySize="
                     + formatMebibytes(heapLimitBytes + extraHeapBytes + resources.memoryBytes()));
-=======
-            options.add("-XX:MaxDirectMemorySize=" + formatMebibytes(heapLimitBytes + resources.memoryBytes()));
             // Returns the free memory of malloc's arenas, each of which would keep its peak (journal/native-memory.md).
             options.add("-XX:TrimNativeHeapInterval=2000");
->>>>>>> integration
         }
         List<String> extraOptions = Stream.of(EXTRA_OPTIONS_VARIABLE, "SHARDGATE_" + role + "_JVM_OPTIONS")
                 .flatMap(variable -> readOptions(variable).stream())
