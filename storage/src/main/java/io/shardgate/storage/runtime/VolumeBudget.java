@@ -1,6 +1,5 @@
 package io.shardgate.storage.runtime;
 
-
 /**
  * The space that each member of a process has taken or promised, and that the measurements of their volume do not show yet.
  * Thread-safe.
