@@ -36,6 +36,7 @@ public final class Node {
     /** When the process last reported a stall of its event loop. */
     long stalledAtMillis = CoordinatorContext.NEVER;
 
+    long reconnectedAtMillis = CoordinatorContext.NEVER;
     long acknowledgedAtMillis = CoordinatorContext.NEVER;
     long refusedAtMillis = CoordinatorContext.NEVER;
     /** Why the process may not act as a member; otherwise empty. */
@@ -152,6 +153,11 @@ public final class Node {
 
     public boolean hasStalledWithin(long periodMillis) {
         return context.getMillis() - stalledAtMillis < periodMillis;
+    }
+
+    /** Returns whether the heartbeats have resumed after a long gap within {@code periodMillis}. */
+    public boolean hasReconnectedWithin(long periodMillis) {
+        return context.getMillis() - reconnectedAtMillis < periodMillis;
     }
 
     /** Returns whether the process can answer a fence. */

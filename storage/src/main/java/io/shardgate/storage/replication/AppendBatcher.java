@@ -10,24 +10,32 @@ import io.shardgate.storage.runtime.NodeContext;
  * those that hold only a commit index. The commit rule does not depend on it. See journal/third-copy-batching.md.
  */
 final class AppendBatcher {
-    /** With {@link #ACK_TIMEOUT_NANOS}, this bounds the delay that a stall of the semi-synchronous follower adds to a commit. */
+    /** With the timeout of an acknowledgement, this bounds what a stall of the semi-synchronous follower adds to a commit. */
     static final long CHECK_INTERVAL_NANOS = 3 * MILLISECOND;
 
-    private static final long ACK_TIMEOUT_NANOS = 2 * MILLISECOND;
+    /** An acknowledgement is late once it takes this much longer than those of the other follower usually do. */
+    private static final long ACK_TOLERANCE_NANOS = MILLISECOND;
+
     private static final long SUSPENSION_NANOS = 5 * MILLISECOND;
+
+    /** A larger append saves almost nothing more, and prolongs the commit that a stall of the other follower delays. */
+    private static final int MAX_DELAYED_ENTRY_COUNT = 64;
 
     private final NodeContext context;
     private final ReplicatedLog log;
     private final CommitSet commitSet;
     private final FollowerRoles roles;
+    private final PrimaryMetrics metrics;
     private final long intervalNanos;
     private long suspensionEndNanos;
 
-    AppendBatcher(NodeContext context, ReplicatedLog log, CommitSet commitSet, FollowerRoles roles) {
+    AppendBatcher(
+            NodeContext context, ReplicatedLog log, CommitSet commitSet, FollowerRoles roles, PrimaryMetrics metrics) {
         this.context = context;
         this.log = log;
         this.commitSet = commitSet;
         this.roles = roles;
+        this.metrics = metrics;
         this.intervalNanos = context.settings().thirdCopyIntervalNanos();
         this.suspensionEndNanos = context.getNanoTime();
     }
@@ -38,7 +46,14 @@ final class AppendBatcher {
 
     /** Delays no append for {@link #SUSPENSION_NANOS}. */
     void suspendBatching() {
-        suspensionEndNanos = context.getNanoTime() + SUSPENSION_NANOS;
+        suspendBatching(SUSPENSION_NANOS);
+    }
+
+    void suspendBatching(long durationNanos) {
+        long endNanos = context.getNanoTime() + durationNanos;
+        if (endNanos - suspensionEndNanos > 0) {
+            suspensionEndNanos = endNanos;
+        }
     }
 
     /**
@@ -49,21 +64,30 @@ final class AppendBatcher {
      */
     boolean flushLinks(long probeWaitNanos) {
         FollowerLink syncLink = roles.getSyncLink();
-        boolean isCommitIndexDelayed = flushOrDelay(syncLink, syncLink.hasUnsentEntryOrProbe());
+        FollowerLink asyncLink = roles.getAsyncLink();
+        boolean isCommitIndexUrgent = syncLink.hasUnsentEntryOrProbe() || syncLink.hasReadersOfNewCommits();
+        boolean isCommitIndexDelayed = flushOrDelay(syncLink, isCommitIndexUrgent ? 0 : CHECK_INTERVAL_NANOS);
         // The other follower cannot speed up a commit that still waits for the primary's own sync.
         long ackWaitNanos = syncLink.getDurableIndex() < log.getDurableIndex() ? syncLink.getLagNanos() : 0;
-        if (Math.max(ackWaitNanos, probeWaitNanos) >= ACK_TIMEOUT_NANOS
-                || !syncLink.hasTailSpace()
-                || !syncLink.isVerified()
-                || !commitSet.isCounted(syncLink)) {
+        boolean isAckLate =
+                Math.max(ackWaitNanos, probeWaitNanos) >= asyncLink.getTypicalAckNanos() + ACK_TOLERANCE_NANOS;
+        if (isAckLate && !isSuspended()) {
+            metrics.lateAckCounter().accept(1);
+        }
+        if (isAckLate || !syncLink.hasTailSpace() || !syncLink.isVerified() || !commitSet.isCounted(syncLink)) {
             suspendBatching();
         }
-        return flushOrDelay(roles.getAsyncLink(), false) || isCommitIndexDelayed;
+        boolean isAppendFull = log.getSubmittedIndex() - asyncLink.getUnsentIndex() >= MAX_DELAYED_ENTRY_COUNT;
+        return flushOrDelay(asyncLink, isAppendFull ? 0 : intervalNanos) || isCommitIndexDelayed;
     }
 
-    /** Returns whether the append was delayed. */
-    private boolean flushOrDelay(FollowerLink link, boolean isUrgent) {
-        if (!isUrgent && context.getNanoTime() - suspensionEndNanos >= 0 && link.canDelayAppend(intervalNanos)) {
+    private boolean isSuspended() {
+        return context.getNanoTime() - suspensionEndNanos < 0;
+    }
+
+    /** Returns whether the append was delayed. It is due {@code maxDelayNanos} after the previous one. */
+    private boolean flushOrDelay(FollowerLink link, long maxDelayNanos) {
+        if (!isSuspended() && link.canDelayAppend(maxDelayNanos)) {
             return true;
         }
         link.flushEntries();
