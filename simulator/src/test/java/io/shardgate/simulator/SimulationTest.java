@@ -28,6 +28,7 @@ class SimulationTest {
             "restore.clusterCreated",
             "restore.archiveRestored",
             "balancer.started",
+            "store.directoryChange",
             "shardgate_pipelined_batches_total",
             "shardgate_late_acks_total",
             "admin.UpgradeCluster.Done");
@@ -55,6 +56,8 @@ class SimulationTest {
             "archive.unmountedCall",
             "feed.comparedTag",
             "feed.resumption",
+            "feed.checkedPosition",
+            "message.MarkRequest",
             "feed.gap",
             "feed.loss",
             "playerRestore.success",

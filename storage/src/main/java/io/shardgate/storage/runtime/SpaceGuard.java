@@ -157,6 +157,11 @@ public final class SpaceGuard {
         canAppendWrites &= appendBudgetBytes >= 0;
     }
 
+    /** Returns what was appended to the log since the adopted measurement. */
+    public long getUnmeasuredBytes() {
+        return appendedBytes;
+    }
+
     /**
      * Adopts the disk's last measurement, less the {@code unappliedBytes} that the stores have yet to get, and those of the
      * process's other members. Each limit is higher for leaving a level than for entering it.
