@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.disk.store.StoreEngine;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.sun.management.ThreadMXBean;
@@ -114,12 +115,10 @@ final class RowLayoutBenchmark implements RecordReader {
                 directory.resolve("stores"),
                 Files.createDirectories(directory.resolve("temporary")),
                 directory.resolve("state"),
-                24 << 20,
                 "storage-0-0",
-                "127.0.0.1:1",
-                Duration.ofHours(1));
+                "127.0.0.1:1");
         try (FileDeleter deleter = new FileDeleter(directory.resolve("trash"));
-                StoreCatalog catalog = new StoreCatalog(settings, deleter)) {
+                StoreEngine engine = new StoreEngine(24 << 20, 1, deleter.getReserve(), Duration.ofHours(1)); StoreCatalog catalog = new StoreCatalog(settings, deleter, engine)) {
             RowLayoutBenchmark benchmark = new RowLayoutBenchmark(
                     catalog,
                     Shape.valueOf(arguments[1]),
