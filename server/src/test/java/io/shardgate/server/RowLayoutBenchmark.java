@@ -1,6 +1,5 @@
 package io.shardgate.server;
 
-import io.shardgate.disk.store.StoreEngine;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.sun.management.ThreadMXBean;
@@ -21,6 +20,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.disk.store.StoreEngine;
 import io.shardgate.protocol.RequestIds;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -118,7 +118,8 @@ final class RowLayoutBenchmark implements RecordReader {
                 "storage-0-0",
                 "127.0.0.1:1");
         try (FileDeleter deleter = new FileDeleter(directory.resolve("trash"));
-                StoreEngine engine = new StoreEngine(24 << 20, 1, deleter.getReserve(), Duration.ofHours(1)); StoreCatalog catalog = new StoreCatalog(settings, deleter, engine)) {
+                StoreEngine engine = new StoreEngine(24 << 20, 1, deleter.getReserve(), Duration.ofHours(1));
+                StoreCatalog catalog = new StoreCatalog(settings, deleter, engine)) {
             RowLayoutBenchmark benchmark = new RowLayoutBenchmark(
                     catalog,
                     Shape.valueOf(arguments[1]),
