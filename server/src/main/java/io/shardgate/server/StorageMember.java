@@ -66,7 +66,8 @@ final class StorageMember {
         transferEnvironment.startListener(listenAddress.addPortOffset(FileDisk.TRANSFER_PORT_OFFSET));
         environment.shareWorkers(resources.workers());
         environment.prioritizeThreads(WorkerLane.LOG);
-        environment.startWorkers(WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ, WorkerLane.BULK_READ, WorkerLane.BACKGROUND);
+        environment.startWorkers(
+                WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ, WorkerLane.BULK_READ, WorkerLane.BACKGROUND);
         StorageNode startedNode = environment.startStateMachine(() -> new StorageNode(
                 environment,
                 disk,

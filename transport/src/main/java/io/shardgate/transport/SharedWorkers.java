@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The parallel lanes of several environments, so that a busy one can use the threads of the idle ones. */
 public final class SharedWorkers implements AutoCloseable {
-    static final Set<WorkerLane> LANES = Set.of(WorkerLane.READ, WorkerLane.BULK_READ, WorkerLane.WRITE, WorkerLane.BACKGROUND);
+    static final Set<WorkerLane> LANES =
+            Set.of(WorkerLane.READ, WorkerLane.BULK_READ, WorkerLane.WRITE, WorkerLane.BACKGROUND);
 
     private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
