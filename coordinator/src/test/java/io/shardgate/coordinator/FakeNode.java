@@ -27,6 +27,7 @@ import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +52,7 @@ final class FakeNode extends RecordingPeer {
     long commitStallMillis;
     long shardBaseIndex;
     NodeCapacity capacity;
+    ProcessDescription process;
     long lastTerm;
     long lastIndex;
     int excludedPosition = Membership.NO_POSITION;
@@ -160,7 +162,8 @@ final class FakeNode extends RecordingPeer {
                 FormatLevels.MAX_SUPPORTED,
                 0,
                 0,
-                List.of()));
+                List.of(),
+                process));
     }
 
     @Override

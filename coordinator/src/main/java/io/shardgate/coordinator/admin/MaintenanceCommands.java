@@ -18,20 +18,25 @@ import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.InjectLag;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The commands that act on a running group or node. Each may be executed any number of times. */
 public final class MaintenanceCommands {
     private final ClusterState state;
     private final GroupSupervisors supervisors;
     private final StopCheck stopCheck;
+    private final StopReservations reservations;
     private final CoordinatorStopCheck coordinatorStopCheck;
 
     public MaintenanceCommands(
             ClusterState state,
             GroupSupervisors supervisors,
             CoordinatorStopCheck coordinatorStopCheck,
-            StopCheck stopCheck) {
+            StopCheck stopCheck,
+            StopReservations reservations) {
+        this.reservations = reservations;
 
         this.state = state;
         this.supervisors = supervisors;
@@ -91,20 +96,43 @@ public final class MaintenanceCommands {
 
     AdminResult checkStop(long requestId, CheckStop command) throws AdminCommandException {
         String nodeId = command.nodeId();
-        Group group = state.findGroupOf(nodeId);
-        if (group != null) {
-            if (!stopCheck.confirmStop(requestId, group, nodeId)) {
-                return new Pending("the other members of groupId=" + group.id
+        Map<String, Group> groupsByMemberId = findMembersOfProcess(nodeId);
+        if (!groupsByMemberId.isEmpty()) {
+            List<Integer> unconfirmedIds = new ArrayList<>();
+            for (Map.Entry<String, Group> member : groupsByMemberId.entrySet()) {
+                reservations.requireUnreserved(member.getValue(), member.getKey());
+                if (!stopCheck.confirmStop(requestId, member.getValue(), member.getKey())) {
+                    unconfirmedIds.add(member.getValue().id);
+                }
+            }
+            if (!unconfirmedIds.isEmpty()) {
+                return new Pending("the other members of groupId=" + unconfirmedIds.getFirst()
                         + " have not synced a new log entry and heard each other yet");
             }
+            groupsByMemberId.forEach(
+                    (memberId, group) -> reservations.reserveStop(group, memberId, command.reserveMillis()));
         } else if (coordinatorStopCheck.listRunningIds().contains(nodeId)) {
+            reservations.requireUnreserved(null, nodeId);
             if (!coordinatorStopCheck.confirmStop(requestId, nodeId)) {
                 return new Pending("the other coordinators have not reported their disks yet");
             }
+            reservations.reserveStop(null, nodeId, command.reserveMillis());
         } else if (!state.getNodes().containsKey(nodeId)) {
             throw new AdminCommandException("nodeId=" + nodeId + " is not a storage node or a running coordinator");
         }
         return new Done("It is safe to stop " + nodeId);
+    }
+
+    /** Returns the members that stop together with {@code nodeId}, with their groups. */
+    private Map<String, Group> findMembersOfProcess(String nodeId) {
+        Map<String, Group> groupsByMemberId = new LinkedHashMap<>();
+        String processId = state.hosts.getProcessId(nodeId);
+        for (Group group : state.getGroups().values()) {
+            group.listMemberIds().stream()
+                    .filter(memberId -> state.hosts.getProcessId(memberId).equals(processId))
+                    .forEach(memberId -> groupsByMemberId.put(memberId, group));
+        }
+        return groupsByMemberId;
     }
 
     AdminResult setLag(long requestId, SetLag command) throws AdminCommandException {
