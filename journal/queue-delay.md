@@ -55,3 +55,35 @@ lacked CPU time; in the earlier ones it was the generator.
 on one core, that was 0.2% and 0.3% of the calls in a quiet run's two phases.
 
 **Not built.** The rate is the highest of ten windows, which overestimates a bursty group: writes take about 240 ms instead of 125, so more of them end after their operation has failed. The mean would waste less, and refuse more after a pause.
+
+## Holding instead of refusing
+
+The limit above covered only calls that name a short timeout. A client of `MULTIPLEX` without options names none, and `bench overload --driver plain` with uncached players of 100 KB collapsed for good:
+0% of the capacity in the burst, and no success in the 6 s after it (three shared cores, 6,600 operations/s of capacity, one run). Each answer came after its attempt's 500 ms, and each resend added to that queue.
+In that run the generator's only I/O thread was saturated too. For the libraries, each immediate refusal was retried up to eight times within one attempt.
+
+| Question | Chosen | Rejected, by reasoning unless stated |
+|---|---|---|
+| How does a router learn a timeout that the client does not send? | From a resend: an equal request ID that is still unanswered, or a node's stored reply | A limit for all calls: a closed loop with a long queue would get errors, although it wastes nothing |
+| What happens to the excess? | It waits in `OverloadQueue` for half of its timeout | An immediate refusal, which every client answers with a retry |
+| In which order? | Newest first, so an admitted call ends before its resend | Oldest first: every call waits for as long as is allowed, and is resent meanwhile |
+| Which calls after a burst? | First attempts, known by the time of their ID or by a table of recently held IDs | One stack. Measured in `ResendingClientTest` with permanent IDs and a table of only the IDs still held: 44% of the writes that began 2 s after the burst ended in time, against all |
+| Other shards of the group | A shard with less than half of an equal share passes | A limit for each shard: their sum would be the group's queue |
+
+**Not covered.** The limit needs a busy event loop. If only the disk or the workers are saturated, the node's `WorkerQueues` shed the excess. A limit in the router would there
+also hold the calls for cached players, which the node can still answer. A client that resends only reads gives no evidence. Ordered commands are bounded by their connections, and their backlog is in the client's pool.
+
+## Trades on one participant key
+
+A node keeps 32 waiters for a lock, and a router resent each refused one at least every 32 ms. An offered 400 trades/s completed 93, against a capacity of 430.
+
+`PrepareQueues` lets two prepare commands for a key await their vote. The lock lasts for one more commit after a vote, so the next command is always on the node in time.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| A queue of refused prepare commands for each slot | A transaction would wait there with its other locks, out of reach of the node's rule against deadlocks. One overdue lock would also block the slot's other keys. |
+| A permit until the transaction ends | Two transactions that wait for a group that is down would block the key |
+| Permits for all keys, in order | Holding one while waiting for another couples unrelated keys |
+
+In `ContendedParticipantTest`, 16 concurrent clients complete 474 simulated trades/s. Three times that load completes 475, or 472 with a resend every 200 ms, with one prepare command for each.
+With more than 16 router loops on one key, the node refuses some again, but their number no longer grows with the backlog.
