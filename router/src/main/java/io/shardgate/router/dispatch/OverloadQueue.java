@@ -96,7 +96,8 @@ final class OverloadQueue {
         timedReleaseTask = new CoalescedTask(environment, this::releaseCalls);
         holdCounter = environment
                 .getMetrics()
-                .createCounter("shardgate_router_held_calls_total", "Calls that waited in the router for a saturated group");
+                .createCounter(
+                        "shardgate_router_held_calls_total", "Calls that waited in the router for a saturated group");
         Arrays.fill(evidenceEndNanosByFlowBucket, environment.getNanoTime());
     }
 

@@ -33,8 +33,8 @@ final class Attempts {
     private static final int PRIORITY_RANDOM_BITS = 12;
     private static final int MAX_BACKOFF_SHIFT = 5;
     private static final long SHARE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-    private static final CallResult KEY_CONTENDED = CallResult.createError(
- CallResult.Status.TRYAGAIN, "too many transactions wait for one of its keys");
+    private static final CallResult KEY_CONTENDED =
+            CallResult.createError(CallResult.Status.TRYAGAIN, "too many transactions wait for one of its keys");
 
     /**
      * The outcome of the first phase.

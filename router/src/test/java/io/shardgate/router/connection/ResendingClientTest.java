@@ -86,7 +86,8 @@ class ResendingClientTest {
             }
             for (int index = 0; index < CAPACITY_PER_MILLI && !nodeQueue.isEmpty(); index++) {
                 SentMessage<DataRequest> request = nodeQueue.remove();
-                boolean isDuplicate = !appliedIds.add(new String(request.message().requestId(), US_ASCII));
+                boolean isDuplicate =
+                        !appliedIds.add(new String(request.message().requestId(), US_ASCII));
                 fixture.sendReply(request, "+OK\r\n", 1, isDuplicate, BUSY_HINTS);
             }
             nodeQueue.addAll(fixture.takeRequests());
