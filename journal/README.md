@@ -147,6 +147,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Large writes beside small requests](large-writes.md)
 - [Large requests](wide-workloads.md)
 - [A workload of real players](real-player-workload.md)
+- [Why 0.4.0 was slower than 0.1.0, and why `bench` hid it](regression-since-0.1.0.md)
 - [Tuning the peers](peers.md)
 - [Performance goals, and earlier runs](performance-runs.md)
 - [Scenario and fleet runs of release 0.1.0](runs-of-0.1.0.md)

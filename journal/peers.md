@@ -81,6 +81,13 @@ These runs had only 4 s of warm-up, so they probably include JIT compilation. Th
 At commit 5fc865c, three moves at 8,000 writes/s had gaps of up to 28 ms and a slowest write of 48 ms, and the outage
 after `SIGKILL` was 142 ms.
 
+## Pipelining Valkey
+
+The tuning above gave each request its own connection, while Shardgate's Java client shares a few. `valkey-pipelined` sends all waiting requests of a node
+in one pipeline, and a pipeline of writes shares one `WAITAOF`. In one saturated run on three cores of a busy machine, Valkey then did 48,800 operations for each
+core-second instead of 21,200, and 111,000 a second instead of 48,000. At 4,000 operations/s, both drivers had a p99 of 4.2 to 4.3 ms for reads and 8.9 ms for writes.
+The numbers of connections, 4 for reads and 8 for writes on each node, are not tuned.
+
 ## Not measured in the tuning
 
 The combination of 3,072 connections and no `WAITAOF` timeout, and Valkey's moves without that timeout, are defaults
