@@ -1,4 +1,5 @@
 package io.shardgate.simulator;
+import io.shardgate.storage.runtime.ScrubSettings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,9 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No scrub runs, so only the backup compares the stores. {@link RestorePointChecker} checks the rows of each point. */
+/** No scrub is due, so only the backup compares the stores. */
 class ConfirmedCheckpointTest {
-    private final Scenario scenario = new Scenario(1, 1);
+    private final Scenario scenario = DamageScenario.createScenario(1, 1, new ScrubSettings(3_600_000, 1_000_000));
     private final SimulatedCluster cluster = scenario.cluster;
     private final RestorePointChecker checker = new RestorePointChecker(cluster, scenario.checkers.shards());
 
@@ -50,6 +51,16 @@ class ConfirmedCheckpointTest {
                 .singleElement()
                 .satisfies(chain -> assertThat(ArchiveReplay.hasAlteredCheckpoint(new ChainReader(archive, chain)))
                         .isFalse());
+    }
+
+    @Test
+    void differingCheckpointsStartAScrub() {
+        StorageHost follower = scenario.getAsyncFollower(0);
+        alterStore(follower);
+
+        startBackup();
+
+        scenario.runUntil(() -> !follower.getImage().listQuarantines().isEmpty());
     }
 
     @Test

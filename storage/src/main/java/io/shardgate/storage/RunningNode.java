@@ -223,6 +223,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case Ping ping -> requests.handlePing(sender, ping);
             case PingReply reply when reply.routerTimeMillis() != 0 -> requests.handleRouterTime(sender, reply);
             case PingReply reply -> timings.handlePingReply(sender, reply);
+            case BackupMessage.ScrubRequest(int shardId) -> scrubber.requestScrub(shardId);
             case BackupMessage request -> backup.handleMessage(sender, request, moves);
             case RepairMessage repair -> repairs.handleMessage(sender, repair);
             case ReceiptMessage request -> receipts.handleMessage(sender, request);

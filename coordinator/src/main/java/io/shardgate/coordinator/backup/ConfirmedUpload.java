@@ -1,4 +1,5 @@
 package io.shardgate.coordinator.backup;
+import io.shardgate.core.message.BackupMessage.ScrubRequest;
 
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -21,6 +22,7 @@ final class ConfirmedUpload {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConfirmedUpload.class);
 
     private final Group group;
+    private final int shardId;
     private final long markId;
     private final String subject;
     private final Consumer<UploadReply> callback;
@@ -38,6 +40,7 @@ final class ConfirmedUpload {
             Node confirmer,
             Consumer<UploadReply> callback) {
         this.group = group;
+        this.shardId = content.shardId();
         this.markId = context.coordinator.createRandomId();
         this.subject = "shardId=" + content.shardId() + " on " + uploader.getId() + " and " + confirmer.getId();
         this.callback = callback;
@@ -77,7 +80,8 @@ final class ConfirmedUpload {
             return upload;
         } else {
             problem = "the stores of " + subject + " have different rows";
-            LOGGER.warn("the backup discards a checkpoint: {}", problem);
+            LOGGER.warn("the backup discards a checkpoint, and requests a scrub: {}", problem);
+            group.sendToPrimary(new ScrubRequest(shardId));
         }
         return MemberUpload.createFailure(UploadState.FAILED, problem);
     }

@@ -139,6 +139,10 @@ public sealed interface BackupMessage extends Message {
     @Tag(value = 1030, level = 6)
     record MarkRequest(@Tag(1) long markId) implements BackupMessage {}
 
+    /** Tells a primary that two members' checkpoints of a shard have differed, so that its scrub does not wait for the interval. */
+    @Tag(value = 1031, level = 6)
+    record ScrubRequest(@Tag(1) int shardId) implements BackupMessage {}
+
     /**
      * The progress of an upload.
      *

@@ -1,4 +1,6 @@
 package io.shardgate.storage.scrub;
+import java.util.HashSet;
+import java.util.Set;
 
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
@@ -26,6 +28,7 @@ final class ScrubSchedule {
     private final NodeContext context;
     private final GroupState state;
     private final Map<Integer, ShardTimes> timesByShardId = new HashMap<>();
+    private final Set<Integer> requestedShardIds = new HashSet<>();
     private boolean wasLastShardDisputed;
 
     ScrubSchedule(NodeContext context, GroupState state) {
@@ -46,7 +49,13 @@ final class ScrubSchedule {
         }
     }
 
+    /** Makes the shard due until its next scrub begins. */
+    void requestScrub(int shardId) {
+        requestedShardIds.add(shardId);
+    }
+
     void recordAttempt(ShardState shard) {
+        requestedShardIds.remove(shard.getShardId());
         wasLastShardDisputed = shard.isDisputed();
         timesByShardId.put(shard.getShardId(), new ShardTimes(getTimes(shard).ownedNanos(), context.getNanoTime()));
     }
@@ -73,14 +82,15 @@ final class ScrubSchedule {
 
     private boolean isDue(ShardState shard, Predicate<ShardState> hasUnconfirmedCopy) {
         long intervalMillis = context.settings().scrub().intervalMillis();
-        long delayMillis = shard.isDisputed() ? DISPUTE_START_DELAY_MILLIS : MAX_START_DELAY_MILLIS;
+        boolean isUrgent = shard.isDisputed() || requestedShardIds.contains(shard.getShardId());
+        long delayMillis = isUrgent ? DISPUTE_START_DELAY_MILLIS : MAX_START_DELAY_MILLIS;
         return shard.getPhase() == ShardPhase.OWNED
                 && !shard.hasDamagedMember()
                 && getAttemptAgeMillis(shard) >= Math.min(intervalMillis, delayMillis)
                 && (shard.getScrubResult().timeMillis() == 0
                         || getAgeMillis(shard) >= intervalMillis
-                        || shard.isDisputed()
-                        || hasUnconfirmedCopy.test(shard));
+                        || isUrgent
+ || hasUnconfirmedCopy.test(shard));
     }
 
     /** A time in the future comes from a wrong clock, and must not postpone the next scrub. */

@@ -102,6 +102,10 @@ public final class Scrubber {
         }
     }
 
+    public void requestScrub(int shardId) {
+        schedule.requestScrub(shardId);
+    }
+
     /** Logs an operator's decision, unless the dispute has changed since the coordinator read it. */
     public void logDecision(DecisionNotice notice, @Nullable Primary primary) {
         ShardState shard = data.state().findShard(notice.shardId());
