@@ -2,6 +2,7 @@ package io.shardgate.cli.local;
 
 import io.shardgate.cli.process.CommonServerOptions;
 import io.shardgate.cli.process.CoordinatorOptions;
+import io.shardgate.cli.process.MembersOption;
 import io.shardgate.cli.process.PoolConverter;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.ResourceOptions;
@@ -55,6 +56,12 @@ public final class ClusterUpCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Storage groups of three nodes. Default: " + ClusterRequest.DEFAULT_GROUP_COUNT + ".")
     private @Nullable Integer groupCount;
+
+    @Option(
+            names = MembersOption.NAME,
+            paramLabel = "N",
+            description = "Members in each storage process, which multiplies the groups. Default: 1.")
+    private @Nullable Integer membersPerProcess;
 
     @Option(
             names = "--routers",
@@ -153,7 +160,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
         ProcessSettings process =
                 commonOptions.createSettings("local", address, address, List.of(address), resources, Location.UNKNOWN);
         coordinatorOptions.createPlacementSettings();
-        storageOptions.createSettings(process, directory.getPath(), commonOptions);
+        storageOptions.createSettings(process, directory.getPath(), commonOptions, 1);
         routerOptions.createSettings(process, resources, commonOptions);
     }
 
@@ -170,7 +177,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
                     isRestored,
                     incompleteBackup.isAllowed(),
                     collectSettings(),
-                    pools));
+                    pools,
+                    membersPerProcess));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();
             return configuration.layout();
         } catch (IOException | RuntimeException failure) {
@@ -224,7 +232,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
                 Coordinators: %s
                 Status page:  %s%s""".formatted(
                         cluster.getDirectory().getRoot(),
-                        layout.countAllGroups(),
+                        layout.countAllGroups() * layout.membersPerProcess(),
                         layout.shardCount()
                                 + layout.pools().stream()
                                         .mapToInt(PoolSpecification::shardCount)

@@ -4,6 +4,7 @@ import io.shardgate.coordinator.metadata.CoordinatorNamesRecord;
 import io.shardgate.coordinator.metadata.CoordinatorNamesRecord.CoordinatorName;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.coordinator.relay.CoordinatorMesh;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ProcessStatus;
@@ -20,6 +21,7 @@ public final class CoordinatorRegistry {
     private static final int MAX_NAME_COUNT = 32;
 
     private final MetadataStore store;
+    private final CoordinatorMesh mesh;
     private final MetadataWriter writer;
     private final Supplier<List<ElectionCandidate>> candidates;
     private final List<CoordinatorName> names;
@@ -28,7 +30,9 @@ public final class CoordinatorRegistry {
             MetadataStore store,
             MetadataWriter writer,
             Supplier<List<ElectionCandidate>> candidates,
-            List<CoordinatorName> storedNames) {
+            List<CoordinatorName> storedNames,
+            CoordinatorMesh mesh) {
+        this.mesh = mesh;
         this.store = store;
         this.writer = writer;
         this.candidates = candidates;
@@ -48,10 +52,13 @@ public final class CoordinatorRegistry {
     List<ProcessStatus> listCoordinators() {
         Map<String, ProcessStatus> statuses = new TreeMap<>();
         for (String address : store.listCoordinatorAddresses()) {
-            statuses.put(getNodeId(address), new ProcessStatus(getNodeId(address), false, address));
+            statuses.put(getNodeId(address), new ProcessStatus(getNodeId(address), false, address, ""));
         }
         for (ElectionCandidate candidate : candidates.get()) {
-            statuses.put(candidate.nodeId(), new ProcessStatus(candidate.nodeId(), true, candidate.address()));
+            statuses.put(
+                    candidate.nodeId(),
+                    new ProcessStatus(
+                            candidate.nodeId(), true, candidate.address(), mesh.getVersion(candidate.nodeId())));
         }
         return List.copyOf(statuses.values());
     }

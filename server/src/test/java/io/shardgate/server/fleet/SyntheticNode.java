@@ -214,7 +214,8 @@ final class SyntheticNode implements StateMachine {
                 FormatLevels.MAX_SUPPORTED,
                 0,
                 0,
-                List.of());
+                List.of(),
+                null);
         if (elected != null) {
             elected.sendMessage(heartbeat);
         } else {

@@ -25,6 +25,7 @@ final class ReplicaCache {
     /** Covers the pages of a hash of about 1.5 MB. */
     private static final int REMOVED_NODE_LIMIT = 256;
 
+    private static final int REMOVED_DIRECTORY_ROW_COUNT = 16;
     private static final int MAX_CACHED_REQUEST_RECORD_BYTES = 1 << 10;
     private static final int MISSED_WRITE_SLOT_COUNT = 256;
 
@@ -216,10 +217,16 @@ final class ReplicaCache {
             if (storeChange != null) {
                 return storeChange;
             }
-            missListener.accept(key);
+            // The write may not have needed its page, and its head causes the preload of what it did need.
+            if (key[0] != RowTables.PAGES) {
+                missListener.accept(key);
+            }
         } else if (change.kind() == RowChange.Kind.DELETE
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
+            cache.removeRecord(replicaId, key, next.keyHash);
+        } else if (key[0] == RowTables.PAGES
+                && !cache.getPolicy().shouldCacheWrittenPage(replicaId, RowTables.getTagPrefix(key))) {
             cache.removeRecord(replicaId, key, next.keyHash);
         } else if (!RowTables.isRequestRecord(key) && key[0] != RowTables.DEADLINES && key[0] != RowTables.RECEIPTS) {
             cache.putRecord(replicaId, key, next.keyHash, Records.applyChange(null, false, change));
@@ -308,6 +315,10 @@ final class ReplicaCache {
         }
         if (discard.key[0] == RowTables.PAGES) {
             removePages(discard.key, 1);
+        } else if (discard.key[0] == RowTables.DIRECTORIES) {
+            for (int rowIndex = 0; rowIndex < REMOVED_DIRECTORY_ROW_COUNT; rowIndex++) {
+                removeRecord(RowTables.extendKey(discard.key, rowIndex));
+            }
         } else if (discard.key[0] == RowTables.CHUNKS) {
             int chunkIndex = 0;
             while (removeRecord(RowTables.extendKey(discard.key, chunkIndex))) {

@@ -10,6 +10,7 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.runtime.CacheBudget;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -131,14 +132,14 @@ class RecordCacheTest {
         RecordCache cache = createCache(16 << 20);
         Random random = new Random(1);
         usePlayer(cache, -1, 3, 0);
-        assertThat(cache.getPolicy().shouldPreload(0, -1)).isTrue();
+        assertThat(cache.getPolicy().shouldPreload(0, -1, PreloadScope.PAGES)).isTrue();
 
         for (int step = 0; step < 5_000; step++) {
             usePlayer(cache, random.nextInt(500), 1, 10);
         }
         usePlayer(cache, -2, 3, 0);
 
-        assertThat(cache.getPolicy().shouldPreload(0, -2)).isFalse();
+        assertThat(cache.getPolicy().shouldPreload(0, -2, PreloadScope.PAGES)).isFalse();
     }
 
     private static void usePlayer(RecordCache cache, int player, int useCount, int pageCount) {
@@ -156,6 +157,7 @@ class RecordCacheTest {
     private static RecordCache createCache(long capacityBytes) {
         return new RecordCache(
                 capacityBytes,
+                new CacheBudget(1),
                 RowCodec.IDENTITY,
                 ByteBuffer::allocateDirect,
                 (allocation, callback) -> callback.accept(allocation.get()),
