@@ -279,6 +279,30 @@ class SplitRecoveryTest extends SplitFixture {
     }
 
     @Test
+    void cloneTakesTheLoggedWritesOfALostParentThatTheSavedStateLacks() {
+        incrementKey("NEW", UPPER_KEY);
+        scenario.runForMillis(2_000);
+        DiskImage oldImage = survivor.getImage().createCopy();
+        scenario.completeSplit(0);
+        prepareSplit(UPPER_ID);
+        List.of(ShardIds.getChildId(UPPER_ID, 0), LOWER_ID)
+                .forEach(shardId -> oldImage.restoreStore(survivor.getImage(), new StoreId(shardId, 0)));
+        String token = incrementKey("NEW", UPPER_KEY);
+        scenario.runForMillis(100);
+        copyLogTo(oldImage);
+        oldImage.deleteStore(new StoreId(0, 0));
+        survivor.replaceImage(oldImage);
+        loseOtherDisks(survivor, () -> {});
+
+        assertThat(fetchPreview(0).shards())
+                .filteredOn(shard -> shard.shardId() == UPPER_ID)
+                .map(shard -> shard.sequence())
+                .containsExactly(parseToken(token).getSequence(UPPER_ID));
+        runRecovery(new AdminCommand.RecoverGroup(0));
+        assertThat(readKey(token, UPPER_KEY).getElement(1).getText()).isEqualTo("2");
+    }
+
+    @Test
     void childContinuesFromAStoreThatTheLogCompletesBeforeItsHandoff() {
         incrementKey("NEW", UPPER_KEY);
         scenario.runForMillis(2_000);

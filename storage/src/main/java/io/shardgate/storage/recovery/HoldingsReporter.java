@@ -121,8 +121,14 @@ final class HoldingsReporter {
     /** A clone that has every committed write of its lost parent takes the kept ones too, once the coordinator has let them take effect. */
     private LogProjection.MovedStore findEndOfClone(Report report, ShardReplica replica) {
         LogProjection projection = report.projection();
-        ShardState parent = findLostParent(replica);
-        if (parent != null && report.isKeptLogCertain() && parent.getSequence() <= replica.getCommittedSequence()) {
+        int parentId = ShardIds.getParentId(replica.getStoreId().shardId());
+        ShardState committed = data.state().findShard(parentId);
+        // The split or move that has brought the parent may have yet to take effect again.
+        boolean isParentCommitted = committed != null && committed.getPhase().hasStore();
+        ShardState parent = isParentCommitted ? findLostParent(replica) : projection.findShard(parentId);
+        if (parent != null
+                && report.isKeptLogCertain()
+                && (!isParentCommitted || parent.getSequence() <= replica.getCommittedSequence())) {
             LogProjection.MovedStore end = Objects.requireNonNullElse(
                     projection.findMovedStore(parent.getStoreId()),
                     new LogProjection.MovedStore(
