@@ -1,5 +1,4 @@
 package io.shardgate.simulator;
-import io.shardgate.storage.runtime.ScrubSettings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.ArchiveReplay;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.storage.runtime.ScrubSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,10 +1,10 @@
 package io.shardgate.coordinator.backup;
-import io.shardgate.core.message.BackupMessage.ScrubRequest;
 
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.BackupMessage.CheckpointContent;
 import io.shardgate.core.message.BackupMessage.MarkRequest;
+import io.shardgate.core.message.BackupMessage.ScrubRequest;
 import io.shardgate.core.message.BackupMessage.UploadReply;
 import io.shardgate.core.message.BackupMessage.UploadState;
 import java.util.ArrayList;

@@ -1,6 +1,4 @@
 package io.shardgate.storage.scrub;
-import java.util.HashSet;
-import java.util.Set;
 
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
@@ -10,8 +8,10 @@ import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides which shard is due for a scrub. */
@@ -90,7 +90,7 @@ final class ScrubSchedule {
                 && (shard.getScrubResult().timeMillis() == 0
                         || getAgeMillis(shard) >= intervalMillis
                         || isUrgent
- || hasUnconfirmedCopy.test(shard));
+                        || hasUnconfirmedCopy.test(shard));
     }
 
     /** A time in the future comes from a wrong clock, and must not postpone the next scrub. */
