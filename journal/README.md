@@ -88,6 +88,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Adding a pool without hiding a key](pool-catalog.md)
 - [Shards that follow a region](regions.md)
 - [Zones and spares](zones-and-spares.md)
+- [Several members in a storage process](shared-processes.md)
 - [Growth by load](growth-by-load.md)
 - [The coordinator at 1,200 nodes](coordinator-load.md)
 
@@ -146,12 +147,14 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Large writes beside small requests](large-writes.md)
 - [Large requests](wide-workloads.md)
 - [A workload of real players](real-player-workload.md)
+- [Why 0.4.0 was slower than 0.1.0, and why `bench` hid it](regression-since-0.1.0.md)
 - [Tuning the peers](peers.md)
 - [Performance goals, and earlier runs](performance-runs.md)
 - [Scenario and fleet runs of release 0.1.0](runs-of-0.1.0.md)
 - [Tuning constants](tuning-constants.md)
 - [Runs of release 0.2.0](runs-of-0.2.0.md)
 - [Admission by queue delay](queue-delay.md)
+- [Reads of `MULTIPLEX` without options](plain-call-reads.md)
 
 ## Deployment and security
 

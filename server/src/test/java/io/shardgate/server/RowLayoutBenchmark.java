@@ -20,6 +20,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.disk.store.StoreEngine;
 import io.shardgate.protocol.RequestIds;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -114,12 +115,11 @@ final class RowLayoutBenchmark implements RecordReader {
                 directory.resolve("stores"),
                 Files.createDirectories(directory.resolve("temporary")),
                 directory.resolve("state"),
-                24 << 20,
                 "storage-0-0",
-                "127.0.0.1:1",
-                Duration.ofHours(1));
+                "127.0.0.1:1");
         try (FileDeleter deleter = new FileDeleter(directory.resolve("trash"));
-                StoreCatalog catalog = new StoreCatalog(settings, deleter)) {
+                StoreEngine engine = new StoreEngine(24 << 20, 1, deleter.getReserve(), Duration.ofHours(1));
+                StoreCatalog catalog = new StoreCatalog(settings, deleter, engine)) {
             RowLayoutBenchmark benchmark = new RowLayoutBenchmark(
                     catalog,
                     Shape.valueOf(arguments[1]),

@@ -5,6 +5,7 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -76,6 +77,10 @@ public final class Simulation {
         random = context.random();
         features = Features.createRandom(random);
         ClusterSettings settings = ClusterSettings.createRandom(random);
+        // The further members of a process join no group before the upgrade.
+        if (features.hasSharedProcesses() && features.initialFormatLevel() >= FormatLevels.SHARED_PROCESSES) {
+            settings = settings.withMembersPerProcess(random.nextInt(2, 4));
+        }
         placement = usesLedgers()
                 ? random.chooseElement(List.of(RandomPlacement.NONE, RandomPlacement.REGIONS))
                 : RandomPlacement.choosePlacement(random);

@@ -11,6 +11,7 @@ import io.shardgate.coordinator.state.HostCopies;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,7 +64,8 @@ final class SpareReplacer {
     }
 
     List<Node> listSpares() {
-        return listNodesWithoutGroup(state::isSpare);
+        return listNodesWithoutGroup(node -> state.isSpare(node)
+                && (!node.isFurtherMember() || context.writer.getFormatLevel() >= FormatLevels.SHARED_PROCESSES));
     }
 
     List<String> listWaitReasons() {
@@ -112,10 +114,11 @@ final class SpareReplacer {
         Optional<Node> best = spares.stream()
                 .filter(spare -> findSpareProblem(outage, spare).isEmpty())
                 .min(Comparator.comparing(
-                        Node::toMember,
-                        PlacementPolicy.createSpareOrder(outage.group(), outage.member())
-                                .thenComparingInt(copies::getCopyCount)
-                                .thenComparing(Member::nodeId)));
+                                Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member()))
+                        .thenComparingLong(spare -> -PlacementPolicy.countGroupsInSameProcesses(
+                                state, outage.group(), outage.member(), spare))
+                        .thenComparingInt(spare -> copies.getCopyCount(spare.toMember()))
+                        .thenComparing(Node::getId));
         String downtime = "it has been down for "
                 + Math.max(outage.downMillis(), StoredDowntimes.getStoredMillis(outage)) / 1_000 + " s";
         if (spares.isEmpty()) {

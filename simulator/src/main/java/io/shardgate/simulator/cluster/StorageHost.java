@@ -28,14 +28,16 @@ public final class StorageHost extends DiskHost {
         }
     };
 
+    final SharedProcess sharedProcess;
     private final int groupId;
     private final SimulatedCluster cluster;
     private long thirdCopyIntervalNanos;
 
-    StorageHost(SimulatedCluster cluster, int groupId, String nodeId) {
+    StorageHost(SimulatedCluster cluster, int groupId, String nodeId, SharedProcess sharedProcess) {
         super(cluster.getNetwork(), nodeId, cluster.getSettings().disk(), cluster.diskObservers);
         this.groupId = groupId;
         this.cluster = cluster;
+        this.sharedProcess = sharedProcess;
     }
 
     private StorageSettings createSettings() {
@@ -68,6 +70,7 @@ public final class StorageHost extends DiskHost {
                 newProcess,
                 openDisk(newProcess),
                 createSettings(),
+                sharedProcess.openShare(this),
                 cluster.getArchive().createFactory(newProcess),
                 clock);
     }
