@@ -17,10 +17,12 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The vectors that the Node and Python clients are tested against equal the results of the router's own classes. */
+@Tag("quick")
 class ClientVectorsTest {
     private static final long CLUSTER_ID = 0x7123_4567_89AB_CDEFL;
     private static final List<Integer> CHILD_IDS = List.of(16_384, 98_306, 16_387, 114_695);

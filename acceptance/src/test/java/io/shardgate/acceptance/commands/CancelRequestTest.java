@@ -19,12 +19,14 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code CANCELREQUEST} and {@code GETREPLY} on a real cluster. */
+@Tag("quick")
 class CancelRequestTest {
     private final int port = ClusterFixture.getSharedCluster().getRouterPort(0);
     private final String key = "{" + UUID.randomUUID() + "}:gold";

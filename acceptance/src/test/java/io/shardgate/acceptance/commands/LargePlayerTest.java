@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.ScanParams;
@@ -21,6 +22,7 @@ import redis.clients.jedis.resps.ScanResult;
 import tools.jackson.databind.JsonNode;
 
 /** Players of 300 KB with thousands of items, and values at the size limit. */
+@Tag("quick")
 class LargePlayerTest {
     private static final int ITEM_COUNT = 3_000;
 

@@ -24,6 +24,7 @@ import net.jqwik.api.lifecycle.BeforeContainer;
 
 /** Sends the same commands to two routers and to the {@code valkey-server} on the PATH, and expects the same replies. */
 @AddLifecycleHook(ValkeyRequirement.class)
+@Tag("quick")
 class ValkeyDifferentialTest {
     private static RunningCommand valkey;
     private static int valkeyPort;

@@ -8,8 +8,10 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("quick")
 class ArchitecturePageTest {
     private static final String ROOT_PACKAGE = "io.shardgate";
     private static final String CLASS_OR_METHOD_PATTERN = "([a-z]+\\.)*[A-Z][a-z]\\w*(#\\w+)?";

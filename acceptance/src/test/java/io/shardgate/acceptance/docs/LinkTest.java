@@ -9,10 +9,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that each relative link of a Markdown file names an existing file and heading. */
+@Tag("quick")
 class LinkTest {
     private static final String FIND_PAGES_SCRIPT = "cd \"$0\" && find . \\( -name .git -o -name target -o -name dist"
             + " -o -name node_modules \\) -prune -o -name '*.md' -print";

@@ -11,9 +11,11 @@ import io.shardgate.transport.Ports;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the commands of docs/guide/tutorial.md in one shell, with another directory and other ports. */
+@Tag("quick")
 class TutorialTest {
     private static final int DEFAULT_BASE_PORT = 7400;
     private static final Pattern PORT = Pattern.compile("\\b74\\d\\d\\b");
