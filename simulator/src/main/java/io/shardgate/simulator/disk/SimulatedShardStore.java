@@ -8,6 +8,7 @@ import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.SeededRandom;
@@ -66,7 +67,11 @@ final class SimulatedShardStore implements ShardStore {
             disk.checkUsage(false, storeId + " got sequence=" + sequence + " after " + rows.getSequence());
         }
         rows.applyBatch(changes, sequence);
+        rows.checkSummaries(changes);
         disk.host.recordBatch(changes);
+        if (changes.stream().anyMatch(change -> change.key()[0] == RowTables.DIRECTORIES)) {
+            disk.context.coverage().countEvent("store.directoryChange");
+        }
         if (random.nextBoolean(0.1)) {
             rows.purgeDiscardedRows();
             durableRows.purgeDiscardedRows();
