@@ -112,3 +112,17 @@ chunks. After the faults, no store may list an unused staged value. Ten new muta
 | Alternating pipelined reads and writes on one key take a round trip each | Batch them with a reply that is logged only in part |
 | A hash lists about 100 chunked fields at most. Further long values are staged in vain, and logged whole | A row for each reference |
 | With a heap below 16 times a reply of more than 24 MiB, that reply is sent whole | Move it to direct memory on a worker |
+
+## A budget of bytes
+
+The window admitted two steps at a time, and only while less than 256 KiB was uncommitted. A save of 40 to 500 KB is one to six steps, so beside steady small writes a group took 200
+to 400 saves a second, with idle cores. A burst of 300 a second on six cores, with single runs of `tools/measure.py save-burst --quick -- --save-rate 300`:
+
+| | 0.1.0, without a window | 0.4.0 | A budget of bytes |
+|---|---|---|---|
+| p99 of the saves, ms | 24 | 2,410 | 48 |
+| p99 of small requests over that before the burst | 2.3 | | 3 |
+
+The budget covers the running steps and the uncommitted entries. It is 512 KiB, and each waiting write adds 128 KiB, up to 2 MiB. With a commit of `base + bytes / bandwidth`, the first value
+about doubles the latency and gives half of the bandwidth, and the second gives four fifths. A burst and an unpaced job look alike, and failing saves are worse than slower purchases, so both get the larger budget.
+The cores were saturated in these runs, which is why no build met the goal of 2 for the small requests.

@@ -107,3 +107,16 @@ The plan is now 240 MiB plus a thirty-second. At 2 GiB the heap gave 32 MiB for 
 The heap must hold a reply of 64 MiB and its records, so the record cache has most of the memory only from 2 GiB. With 1.4 active players for
 each MiB, the three smaller sizes thrashed: 2,600, 3,300 and 5,100 operations per core-second, against 7,400 at 2 GiB. The former division
 gave 2,300 at 768 MiB and 6,800 at 1,536, with an RSS of 917 and 1,677 MiB. A soft heap limit was not tried.
+
+## Several arenas, trimmed
+
+Executors on worker threads reached a third of their rate with one arena, so the choice was made again. HotSpot's `-XX:TrimNativeHeapInterval` calls `malloc_trim`,
+which returns the free pages of every arena. Three nodes of 768 MiB served 750 MB of uncached players for a minute on four busy cores, one run each:
+
+| Arenas | Operations per core-second | Peak RSS, MiB | RSS at the end, MiB |
+|---|---|---|---|
+| 1 | 1,698 | 720 to 740 | 720 to 740 |
+| 16 | 1,998 | 757 to 764 | 751 to 759 |
+| 16, trimmed every 2 s (chosen) | 2,279 | 730 to 747 | 692 to 729 |
+
+Trimming cannot have raised the rate, so the difference between the last two rows is the machine's noise. No soak of an hour has been repeated with this setting.

@@ -66,3 +66,27 @@ is also below the 60,600 of 9a8acca on the same machine; which change lowered it
 - Read threads at nice 10 gave 5.2 and 4.2, and at idle priority 7.7 and 6.5, probably because players' cache misses use them too. The machine
   is about 80% busy in that scenario, and the generator's own send delay has a p99 of 2 ms. Separate machines were not measured.
 - A full time slice while a queue has one flow: 48,900 and 52,100 writes/s against 49,400 and 48,500. Not kept.
+
+## Bulk reads on their own threads
+
+64 commands could run on 8 threads, so a small cache miss waited in the pool's own queue behind up to 56 logins, where no fair queue could reorder them. `bench batch-job --driver plain` on
+uncached players of 100 KB, with the whole cluster and the generator on four cores, one run each:
+
+| | Small reads beside the job: p50; p99, ms |
+|---|---|
+| Bulk reads share the threads (another data set) | 48; 156 |
+| They have their own | 49; 175 |
+| And those run at nice 10 | 27; 109 |
+
+The lane alone gained nothing, because the cores were the queue: a follower's event loop was 98% busy with 26% of a core. The lower priority failed earlier because small misses shared those threads.
+
+## Contended participants
+
+Each release of a key lock executed all 32 waiters, and the oldest trade won, which was the one nearest to its deadline. A vote that missed that deadline kept the lock for 250 ms.
+A release now executes one prepare command, and refuses those with less than 50 ms left. With 256 trades in flight on one participant key and four cores, the rate rose from 58 to 147 a second; with 16,
+from 107 to 160. Pipelined commits are in the second build too. An open loop of 400 a second still fell to 44, because the router resent every refused trade; only a queue in the router can end that.
+
+## Where a collapse is
+
+At three times the capacity with resends after 100 to 500 ms, the primary refused 16 requests in all, and its queues stayed short. With the Java client the backlog was in the client, and without it in the router's input,
+while the storage nodes were half idle. Shorter queues on the node were therefore not built.
