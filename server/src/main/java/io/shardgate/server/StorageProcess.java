@@ -110,12 +110,7 @@ public final class StorageProcess extends ServerProcess {
         NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
         environment.prioritizeThreads(WorkerLane.LOG);
         environment.startWorkers(
-                WorkerLane.APPLY,
-                WorkerLane.MAINTENANCE,
-                WorkerLane.READ,
-                WorkerLane.BULK_READ,
-                WorkerLane.PARALLEL,
-                WorkerLane.BACKGROUND);
+                WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ, WorkerLane.BULK_READ, WorkerLane.BACKGROUND);
         environment.execute(watchdog::beginRecovery);
         StorageNode node = environment.startStateMachine(
                 () -> new StorageNode(environment, disk, settings.createStorageSettings(), new ObjectStores()));

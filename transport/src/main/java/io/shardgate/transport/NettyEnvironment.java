@@ -39,7 +39,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
@@ -393,11 +392,6 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         } else {
             workerPools.getLane(lane).execute(guardedTask);
         }
-    }
-
-    @Override
-    public void runInParallel(int taskCount, IntConsumer task) {
-        ParallelTasks.runTasks(taskCount, task, workerPools.getLane(WorkerLane.PARALLEL));
     }
 
     /** Only the first of consecutive submissions costs the event loop a wake-up; each woken thread wakes the next. */

@@ -50,9 +50,6 @@ final class WorkerPools {
         if (lane == WorkerLane.BACKGROUND) {
             return BACKGROUND_THREAD_COUNT;
         }
-        if (lane == WorkerLane.PARALLEL) {
-            return ParallelTasks.HELPER_COUNT;
-        }
         return lane.isSerial() ? 1 : READ_THREAD_COUNT;
     }
 

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -60,16 +59,6 @@ public interface Environment {
      * the task throws, the state machine stops and receives no further event.
      */
     <T> void runBlocking(WorkerLane lane, Callable<T> task, Consumer<T> callback);
-
-    /**
-     * Calls {@code task} once for each index below {@code taskCount}, in any order, and returns after all calls. Idle worker threads may make some of
-     * them, so a call must not block, or change what another reads.
-     */
-    default void runInParallel(int taskCount, IntConsumer task) {
-        for (int index = 0; index < taskCount; index++) {
-            task.accept(index);
-        }
-    }
 
     /** Returns the fraction of recent time, from 0 to 1, in which the state machine's thread was busy. */
     double getUtilization();

@@ -19,9 +19,7 @@ public enum WorkerLane {
     /** Reads for which no request waits. */
     BACKGROUND(false),
     /** Reads with large replies, such as logins. Each takes as long as dozens of the others, which must not queue behind it. Its threads have a low priority. */
-    BULK_READ(false),
-    /** The helpers of {@link Environment#runInParallel}. */
-    PARALLEL(false);
+    BULK_READ(false);
 
     private final boolean isSerial;
 

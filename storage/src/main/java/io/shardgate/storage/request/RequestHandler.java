@@ -64,7 +64,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestHandler {
     // Each batch takes about 1 ms. A commit spans several, and a move waits for commits of less than 7.5 ms.
     private static final int READ_BATCH_SIZE = 256;
-    private static final int WRITE_BATCH_SIZE = Integer.getInteger("x.batch", 64);
+    private static final int WRITE_BATCH_SIZE = 64;
 
     /** About what a small write costs the members between its append and its commit. */
     private static final long WRITE_COST_NANOS = 12_000;
@@ -145,7 +145,7 @@ public final class RequestHandler {
                 context.environment(),
                 WRITE_BATCH_SIZE,
                 AdmissionLimits.MAX_QUEUE_WAIT_NANOS,
-                this::dispatchWrites,
+                this::dispatchCalls,
                 responder::sendRefusal,
                 this::isWriteFlowPaused);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
@@ -395,12 +395,6 @@ public final class RequestHandler {
         pendingReplies.discardReply(call);
         if (call instanceof WriteCall write) {
             write.releaseChunks();
-        }
-    }
-
-    private void dispatchWrites(List<StorageRequest> calls) {
-        if (serving == null || !serving.writes().getParallelWrites().tryDispatchWrites(calls, this::dispatchCall)) {
-            dispatchCalls(calls);
         }
     }
 

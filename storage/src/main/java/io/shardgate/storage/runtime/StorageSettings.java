@@ -37,17 +37,6 @@ public record StorageSettings(
         return Math.min(AdmissionLimits.BULK_BYTES, logCacheBytes / 8);
     }
 
-    private static final int MIN_PARALLEL = Integer.getInteger("x.min", 16);
-    /** Returns the number of writes that repays the wake-up of helper threads. Only a simulation has a lower one. */
-    public int getMinParallelWriteCount() {
-        return logCacheBytes < 100_000 ? 1 : MIN_PARALLEL;
-    }
-
-    /** Returns the utilization of the event loop from which that is worth the helpers' CPU time. */
-    public double getMinParallelUtilization() {
-        return getMinParallelWriteCount() == 1 ? 0 : 0.8;
-    }
-
     /** Returns the size of the chunks in which a long value is logged. Only a simulation has smaller ones. */
     public int getChunkBytes() {
         return Math.clamp(logCacheBytes / 32, 256, 128 << 10);

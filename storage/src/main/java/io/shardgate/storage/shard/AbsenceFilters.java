@@ -37,13 +37,6 @@ record AbsenceFilters(RequestIdFilter expiringIds, TableFilter permanentIds, Tab
         }
     }
 
-    /** Starts the scan for the erased hash tags. The lookup of a stored request ID is followed by one of its tag. */
-    void handleMiss(byte[] key) {
-        if (RowTables.isRequestRecord(key) || key[0] == RowTables.ERASED_TAGS) {
-            erasedTags.startScan();
-        }
-    }
-
     void closeFilters() {
         permanentIds.closeFilter();
         erasedTags.closeFilter();

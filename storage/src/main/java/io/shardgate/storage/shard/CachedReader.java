@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a replica on the event loop, from memory only. It throws {@link CacheMissException} instead of blocking. */
 final class CachedReader implements RecordReader {
-    static final int LOOKUP_COST_BYTES = 2048;
+    private static final int LOOKUP_COST_BYTES = 2048;
 
     /** Decoding this much of compressed pages takes about a millisecond. */
     private static final int MAX_DECODED_BYTES = 512 << 10;
 
-    static final int MAX_CACHED_KEY_COUNT = 8;
+    private static final int MAX_CACHED_KEY_COUNT = 8;
 
     /** What a reader's lookups count as in the cache's priorities. */
     enum Purpose {
@@ -85,7 +85,14 @@ final class CachedReader implements RecordReader {
             absentRequestKeys.add(key);
             return null;
         }
-        List<TailChange> changes = tail.listUnfoldedChanges(key, keyHash, appliedSequence, sequence);
+        List<TailChange> changes = sequence == appliedSequence
+                ? List.of()
+                : tail.listChanges(
+                        key,
+                        keyHash,
+                        appliedSequence,
+                        sequence,
+                        next -> next.isApplied || next.record != null || !next.needsBase());
         ByteBuffer record = changes.isEmpty() ? findAppliedRecord(key, keyHash) : foldChanges(changes);
         remainingBytes -= LOOKUP_COST_BYTES + (record == null ? 0 : record.limit());
         if (remainingBytes < 0 || nodeCache.getDecodedBytes() > decodedBytesLimit) {

@@ -212,11 +212,6 @@ public final class ShardReplica {
                 this, CachedReader.Purpose.WRITE_WITHOUT_DECODING, appendedSequence, null, StoreView.MAX_PLAYER_BYTES);
     }
 
-    /** Returns a reader of the appended records for any thread. The event loop must change nothing while it is in use. */
-    public SharedReader createSharedReader() {
-        return new SharedReader(this, ++appendedViewCount);
-    }
-
     /** Lets the event loop answer a resend of the committed write with {@code changes}. */
     public void cacheRequestRecords(List<RowChange> changes) {
         if (!isDamaged() && !isRetired) {

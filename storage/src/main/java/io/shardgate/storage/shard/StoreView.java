@@ -99,8 +99,6 @@ public final class StoreView implements RecordReader {
         byte[] key = miss.getKey();
         if (key != null && RowTables.hasFields(key)) {
             cache.reportMiss(key, readerNumber > 0);
-        } else if (key != null) {
-            cache.getFilters().handleMiss(key);
         }
     }
 

@@ -54,9 +54,11 @@ final class TableFilter {
 
     /** Returns false only if the replica has no row with {@code key}, committed or not. */
     boolean mayHaveRow(byte[] key, long keyHash) {
-        return isClosed
-                || (unscannedKey != null && Arrays.compareUnsigned(key, unscannedKey) >= 0)
-                || hashes.mayHaveHash(keyHash);
+        if (isClosed || (unscannedKey != null && Arrays.compareUnsigned(key, unscannedKey) >= 0)) {
+            startScan();
+            return true;
+        }
+        return hashes.mayHaveHash(keyHash);
     }
 
     /** An appended row also starts the scan, so that a follower is ready for a failover, and the target of a move for the switch. */
@@ -72,7 +74,7 @@ final class TableFilter {
         hashes.releaseMemory();
     }
 
-    void startScan() {
+    private void startScan() {
         if (!isScanStarted && context.applyScheduler().isStarted()) {
             isScanStarted = true;
             continueScan();

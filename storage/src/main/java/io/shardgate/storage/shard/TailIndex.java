@@ -110,18 +110,6 @@ final class TailIndex {
         return changes;
     }
 
-    /** Returns the changes of a row that the cache lacks, newest first. The last may be one whose resulting record is known. */
-    List<TailChange> listUnfoldedChanges(byte[] key, long keyHash, long appliedSequence, long sequence) {
-        return sequence == appliedSequence
-                ? List.of()
-                : listChanges(
-                        key,
-                        keyHash,
-                        appliedSequence,
-                        sequence,
-                        next -> next.isApplied || next.record != null || !next.needsBase());
-    }
-
     /** Returns whether a row with {@code keyHash} has changed after {@code afterSequence}, other than by a discard of its range. */
     boolean hasChange(long keyHash, long afterSequence) {
         for (int i = segments.length - 1; i >= 0 && segments[i].lastSequence > afterSequence; i--) {

@@ -28,7 +28,7 @@ import java.util.function.IntPredicate;
  */
 public final class AdmissionQueue {
     /** Small requests are dispatched in groups, which share one prefetch and one reading of the clock. */
-    private static final int MAX_GROUP_SIZE = Integer.getInteger("x.group", 64);
+    private static final int MAX_GROUP_SIZE = 24;
 
     private static final long MIN_COST_NANOS = 1_000;
 

@@ -11,10 +11,6 @@ public final class WriteCall extends StorageRequest {
     @Nullable
     WriteOperation operation;
 
-    /** Set while the group of writes that were executed in parallel is being dispatched. */
-    @Nullable
-    EarlyExecution earlyExecution;
-
     public WriteCall(Peer router, DataRequest request) {
         super(router, request);
     }

@@ -32,7 +32,6 @@ public final class WriteExecutor {
     private final WriteAppender appender;
     private final RequestIdClock clock;
     private final ExpiryClock expiryClock;
-    private final ParallelWrites parallelWrites;
     /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
     private final Set<WriteOperation> chunkOwners = new LinkedHashSet<>();
 
@@ -43,7 +42,6 @@ public final class WriteExecutor {
         expiryClock = new ExpiryClock(primary.getGroupClock());
         appender = new WriteAppender(primary, context.metrics(), context.node().space(), expiryClock);
         clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
-        parallelWrites = new ParallelWrites(context, data.state(), clock);
     }
 
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
@@ -59,14 +57,6 @@ public final class WriteExecutor {
         SpeculativeResult speculative = call.operation == null ? null : call.operation.getResult();
         if (speculative != null && speculative.isValidIn(replica)) {
             finishWrite(call, shard, requireNonNull(speculative.result()), speculative.payload());
-            return;
-        }
-        EarlyExecution early = call.earlyExecution;
-        call.earlyExecution = null;
-        WriteResult earlyResult = early == null ? null : early.findValidResult(replica);
-        if (early != null && earlyResult != null) {
-            context.metrics().parallelWriteCounter().accept(1);
-            finishWrite(call, shard, earlyResult, early.getPayload());
             return;
         }
         TimeBounds time = clock.computeBounds(call);
@@ -85,8 +75,6 @@ public final class WriteExecutor {
             } else if (context.isLarge(call)) {
                 context.metrics().workerWriteCounter().accept(1);
                 getOperation(call).executeOnWorker(replica, time, null);
-            } else if (early != null && early.getMiss() != null) {
-                throw early.getMiss();
             } else {
                 finishWrite(call, shard, context.engine().executeWrite(reader, call.getWriteRequest(), time), null);
             }
@@ -133,10 +121,6 @@ public final class WriteExecutor {
     /** Returns the time by which request records are freed. */
     public long getDiscardTimeMillis() {
         return clock.getDiscardTimeMillis();
-    }
-
-    public ParallelWrites getParallelWrites() {
-        return parallelWrites;
     }
 
     public WriteAppender getAppender() {

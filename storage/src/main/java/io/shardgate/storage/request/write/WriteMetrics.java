@@ -12,7 +12,6 @@ public record WriteMetrics(
         LongConsumer duplicateCounter,
         LongConsumer prefetchCounter,
         LongConsumer workerWriteCounter,
-        LongConsumer parallelWriteCounter,
         LongConsumer exclusiveWriteCounter,
         LongConsumer convertedKeyCounter,
         LongConsumer sweptKeyCounter,
@@ -28,7 +27,6 @@ public record WriteMetrics(
                 metrics.createCounter("shardgate_duplicate_writes_total", "Retries answered with a stored reply"),
                 metrics.createCounter("shardgate_write_prefetches_total", "Small writes that missed the cache"),
                 metrics.createCounter("shardgate_worker_writes_total", "Large writes that ran on a worker thread"),
-                metrics.createCounter("shardgate_parallel_writes_total", "Small writes that ran in parallel"),
                 metrics.createCounter(
                         "shardgate_exclusive_writes_total", "Repeated writes for which a whole slot or shard waited"),
                 metrics.createCounter("shardgate_converted_keys_total", "Keys converted from format 1 as primary"),
