@@ -15,6 +15,7 @@ import io.shardgate.coordinator.admin.RecoveryCommands;
 import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.admin.StatusBuilder;
 import io.shardgate.coordinator.admin.StopCheck;
+import io.shardgate.coordinator.admin.StopReservations;
 import io.shardgate.coordinator.admin.TopologyCommands;
 import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
@@ -115,7 +116,7 @@ final class ElectedCoordinator {
         publisher = new MapPublisher(context);
         state = new ClusterState(context, publisher, stored);
         formatLevels = new FormatLevelManager(context, state, formatLevel, candidates);
-        coordinators = new CoordinatorRegistry(store, context.writer, candidates, stored.coordinatorNames());
+        coordinators = new CoordinatorRegistry(store, context.writer, candidates, stored.coordinatorNames(), mesh);
         coordinators.recordNames();
         registry = new NodeRegistry(context, state);
         tracker = new MoveTracker(context, state, stored.moves());
@@ -161,7 +162,8 @@ final class ElectedCoordinator {
                         state,
                         supervisors,
                         new CoordinatorStopCheck(context, store, coordinators, certificates, mesh),
-                        new StopCheck(context, certificates, reachability)),
+                        new StopCheck(context, certificates, reachability),
+                        new StopReservations(context, stored.stopReservations())),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new DisputeCommands(state),
                 new MoveCommands(state, tracker, scheduler),

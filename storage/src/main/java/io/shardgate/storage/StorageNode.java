@@ -17,6 +17,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.runtime.ProcessShare;
 import io.shardgate.storage.runtime.SpaceGuard;
 import io.shardgate.storage.runtime.StorageSettings;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,11 @@ public final class StorageNode implements StateMachine {
     private final ObjectStore.Factory objectStores;
     private @Nullable RunningNode running;
 
-    public StorageNode(Environment environment, Disk disk, StorageSettings settings, ObjectStore.Factory objectStores) {
-        this(environment, disk, settings, objectStores, new ProcessClock(environment));
-    }
-
     public StorageNode(
             Environment environment,
             Disk disk,
             StorageSettings settings,
+            ProcessShare share,
             ObjectStore.Factory objectStores,
             ProcessClock clock) {
         this.objectStores = objectStores;
@@ -46,7 +44,8 @@ public final class StorageNode implements StateMachine {
                 new RemoteClock(),
                 new OutvotedClocks(),
                 new ClockHistoryTracker(clock.getConfirmationMillis()),
-                new SpaceGuard(environment, disk));
+                new SpaceGuard(environment, disk, share),
+                share);
         clock.registerMetrics();
         GroupClock.loadClasses();
     }

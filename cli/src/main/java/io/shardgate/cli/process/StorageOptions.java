@@ -37,13 +37,14 @@ public final class StorageOptions {
     Duration thirdCopyInterval = Duration.ofMillis(20);
 
     public StorageProcessSettings createSettings(
-            ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions) {
+            ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions, int memberCount) {
         return new StorageProcessSettings(
                 process,
                 dataDirectory,
                 requestIdRetention,
                 commonOptions.isFaultInjectionEnabled,
                 new ScrubSettings(scrubInterval.toMillis(), scrubBytesPerSecond),
-                thirdCopyInterval);
+                thirdCopyInterval,
+                memberCount);
     }
 }

@@ -9,6 +9,7 @@ import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.ControlMessage.ShardLoss;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.ProcessDescription;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.core.topology.StoreHealth.DamagedStore;
@@ -28,9 +29,19 @@ public final class DirectoryAdvice {
     /** Advises erasing the node's directory only if each of its shards is intact on two members of a live group. */
     public static String createAdvice(ClusterState state, Node node) {
         return Objects.requireNonNullElse(
-                findAdviceToKeep(state, node),
-                "live groups own every shard in it, so empty the directory to use the node again"
-                        + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files"));
+                        findAdviceToKeep(state, node),
+                        "live groups own every shard in it, so empty the directory to use the node again"
+                                + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files"))
+                + describeDirectory(node);
+    }
+
+    private static String describeDirectory(Node node) {
+        ProcessDescription process = node.getProcess();
+        int memberIndex = process.listNodeIds().indexOf(node.getId());
+        return process.memberCount() == 1
+                ? ""
+                : ". This concerns only '" + (memberIndex == 0 ? "live" : "members/" + memberIndex)
+                        + "' in the --data-dir of " + process.processId() + ", whose other members need the rest";
     }
 
     static boolean isRedundant(ClusterState state, Node node) {
