@@ -119,7 +119,7 @@ still being compiled. Writes then queue for seconds, and on a host that loses CP
 | Caching its rows | 5% |
 | Applying | 10% |
 
-The next design should keep a cold write off the loop: give the worker the stored values of the hash tag's cached rows without executing
+[request-path.md](request-path.md) continues this. The plan was to keep a cold write off the loop: give the worker the stored values of the hash tag's cached rows without executing
 first, or let workers read the cache.
 
 ## Warming the target of a move
