@@ -1,4 +1,6 @@
 package io.shardgate.simulator;
+import io.shardgate.protocol.admission.TrafficClass;
+import java.util.stream.IntStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -195,6 +197,20 @@ class LongCommandTest {
     }
 
     @Test
+    void smallCacheMissDoesNotWaitForBulkReads() {
+        StorageHost primary = scenario.getPrimary(0);
+        primary.getProcess().stallLane(WorkerLane.BULK_READ);
+        List<List<Message>> bulkAnswers = IntStream.range(0, 100)
+                .mapToObj(index -> probeRead(primary, "save" + index, TrafficClass.BULK))
+                .toList();
+
+        Message answer = scenario.awaitFirst(probeRead(primary, "gold", TrafficClass.INTERACTIVE));
+
+        assertThat(answer).isInstanceOf(DataReply.class);
+        assertThat(bulkAnswers).allMatch(List::isEmpty);
+    }
+
+    @Test
     void longReadCachesNoOutdatedRecord() {
         scenario.runCommand("SET", "{t}gold", "500");
         scenario.runForMillis(1_000);
@@ -239,6 +255,15 @@ class LongCommandTest {
     /** Returns so many bytes that a command with them starts beyond the ordinary size class. */
     private static List<String> listLongNames(String prefix) {
         return Collections.nCopies(1_100, prefix + "n".repeat(4_000));
+    }
+
+    private List<Message> probeRead(StorageHost host, String key, TrafficClass trafficClass) {
+        byte[][] arguments = {"GET".getBytes(UTF_8), key.getBytes(UTF_8)};
+        long clusterId = scenario.router.getRouter().getClusterId();
+        long term = host.getStatus().term();
+        return scenario.sendProbe(
+                host,
+                new DataRequest(1, clusterId, 0, 1, term, 0, false, null, arguments, 0, 0, false, trafficClass.createFlowId(0), 0));
     }
 
     private void writeOtherValues(int writeCount) {

@@ -126,6 +126,16 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void letsAnotherShardOvertakeTheBurstOfTheSameFlow() {
+        runBatch(10 * BATCH_SIZE, 1);
+
+        queue.submitCall(createCall(-1, 1, 0, 0), loop.nowNanos);
+        runBatch(0, 1);
+
+        assertThat(dispatchedIds).hasSize(2 * BATCH_SIZE).contains(-1);
+    }
+
+    @Test
     void refusesAtOnceWhenFull() {
         runBatch(BATCH_SIZE + MAX_QUEUE_LENGTH + 1, 0);
         assertThat(refusedIds).containsExactly(submittedCount - 1);
@@ -140,11 +150,15 @@ class AdmissionQueueTest {
     }
 
     private void submitCall(int id, int flowId, int timeoutMillis) {
+        queue.submitCall(createCall(id, 0, flowId, timeoutMillis), loop.nowNanos);
+    }
+
+    private StorageRequest createCall(int id, int shardId, int flowId, int timeoutMillis) {
         StorageRequest call = new StorageRequest(
                 null,
-                new DataRequest(id, 1, 0, 1, 1, 0, false, null, new byte[0][], 0, 0, false, flowId, timeoutMillis));
+                new DataRequest(id, 1, shardId, 1, 1, 0, false, null, new byte[0][], 0, 0, false, flowId, timeoutMillis));
         call.recordArrival(loop.nowNanos);
-        queue.submitCall(call, loop.nowNanos);
+        return call;
     }
 
     private void executeCall(StorageRequest call) {
