@@ -1,4 +1,5 @@
 package io.shardgate.storage.request.read;
+import static io.shardgate.protocol.admission.AdmissionLimits.TIME_SLICE_NANOS;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.Objects.requireNonNull;
@@ -7,6 +8,7 @@ import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
 import io.shardgate.commands.keyspace.ExecutionContext;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
@@ -28,6 +30,8 @@ import io.shardgate.storage.shard.CommandTimer;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreView;
 import io.shardgate.storage.state.ShardState;
+import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -57,9 +61,14 @@ public final class ReadExecutor {
     private final KeyLockWaiters lockWaiters;
     private final SlowReadResults slowResults;
     private final DuplicateRequests duplicateReads;
+    private final ArrayDeque<Runnable> finishedBulkReads = new ArrayDeque<>();
+    private final CoalescedTask bulkReplyTask;
     private final LongConsumer readCounter;
     private final LongConsumer primaryReadCounter;
     private final LongConsumer workerReadCounter;
+
+    /** Since when a finished bulk read has waited for the next slice. */
+    private long bulkWaitStartNanos;
 
     public ReadExecutor(
             NodeContext context,
@@ -74,6 +83,7 @@ public final class ReadExecutor {
         this.environment = context.environment();
         this.workers = workers;
         this.slowResults = new SlowReadResults(environment);
+        this.bulkReplyTask = new CoalescedTask(environment, this::finishBulkReads);
         this.engine = engine;
         this.responder = responder;
         this.roles = roles;
@@ -233,8 +243,7 @@ public final class ReadExecutor {
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
         ExecutionContext context = expiredReads.createContext(call);
         Supplier<ReadResult> read = () -> engine.executeRead(view, arguments, context, call.requiredSequence);
-        WorkerLane lane = permit.sizeClass == SizeClass.BULK_READ ? WorkerLane.BULK_READ : WorkerLane.READ;
-        view.runCommand(lane, timer, read, result -> {
+        Consumer<Optional<ReadResult>> finishRead = result -> {
             call.transitionTo(RequestPhase.DISPATCHING);
             if (result.isPresent()) {
                 // The reply of a watch is the sequence itself, which changes without its rows.
@@ -254,7 +263,32 @@ public final class ReadExecutor {
                 view.closeView();
                 permit.releasePermit(view.getReadBytes());
             }
+        };
+        if (permit.sizeClass != SizeClass.BULK_READ) {
+            view.runCommand(WorkerLane.READ, timer, read, finishRead);
+            return;
+        }
+        view.runCommand(WorkerLane.BULK_READ, timer, read, result -> {
+            bulkWaitStartNanos = finishedBulkReads.isEmpty() ? environment.getNanoTime() : bulkWaitStartNanos;
+            finishedBulkReads.add(() -> finishRead.accept(result.filter(_ -> !replica.isDamaged())));
+            bulkReplyTask.scheduleRun(0);
         });
+    }
+
+    /**
+     * Sending and caching one player takes as long as dozens of small requests, so the sockets are read again after a few. Those get as much
+     * time as the rest of the iteration took, so that a busy event loop does not starve them.
+     */
+    private void finishBulkReads() {
+        long startNanos = environment.getNanoTime();
+        long sliceNanos = Math.clamp(startNanos - bulkWaitStartNanos, TIME_SLICE_NANOS / 4, TIME_SLICE_NANOS);
+        do {
+            finishedBulkReads.remove().run();
+            bulkWaitStartNanos = environment.getNanoTime();
+        } while (!finishedBulkReads.isEmpty() && bulkWaitStartNanos - startNanos < sliceNanos);
+        if (!finishedBulkReads.isEmpty()) {
+            bulkReplyTask.scheduleRun(0);
+        }
     }
 
     private static boolean isCommand(byte[][] arguments, String name) {
