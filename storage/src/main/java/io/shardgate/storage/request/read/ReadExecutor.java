@@ -1,7 +1,7 @@
 package io.shardgate.storage.request.read;
-import static io.shardgate.protocol.admission.AdmissionLimits.TIME_SLICE_NANOS;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import static io.shardgate.protocol.admission.AdmissionLimits.TIME_SLICE_NANOS;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
