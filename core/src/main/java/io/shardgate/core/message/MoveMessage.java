@@ -152,6 +152,7 @@ public sealed interface MoveMessage extends Message {
      * @param isPreloading the target is still loading the shard's active records, and the switch waits for that
      * @param isHandoffKnown the target has received a {@link HandoffNotice}
      * @param provisionalCheckpointId names the provisional checkpoint that all members have copied, or is empty
+     * @param needsSamples the target is still executing {@link RequestSamples}
      */
     @Tag(45)
     record ImportStatus(
@@ -169,7 +170,7 @@ public sealed interface MoveMessage extends Message {
             @Tag(20) boolean isHandoffKnown,
 
             @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
-            String provisionalCheckpointId)
+            String provisionalCheckpointId, @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP) boolean needsSamples)
             implements MoveMessage {}
 
     /**
@@ -185,6 +186,14 @@ public sealed interface MoveMessage extends Message {
             @Tag(5) List<byte[]> writes,
             @Tag(6) long probeNanos)
             implements MoveMessage {}
+
+    /**
+     * Source primary to the target primary: encoded {@code DataRequest}s of recent writes, which the target executes without effect.
+     *
+     * @param isShardHot the switch waits for the end of that warm-up
+     */
+    @Tag(value = 1010, level = FormatLevels.FILE_CATCH_UP)
+    record RequestSamples(@Tag(15) MoveIdentity move, @Tag(3) List<byte[]> requests, @Tag(4) boolean isShardHot) implements MoveMessage {}
 
     /**
      * Source primary or coordinator to the target: the handoff has committed.

@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;
@@ -59,6 +60,7 @@ final class IncomingMove {
     private final MoveSteps<Step> steps;
     private final GroupCopy copy;
     private final ChangeImporter importer;
+private final TargetWarmUp warmUp;
     private long streamId;
     private long importStartNanos;
     private boolean isHandoffKnown;
@@ -72,6 +74,7 @@ final class IncomingMove {
         this.source = new RemoteGroup(context, plan.source());
         this.copy = new GroupCopy(context, plan, source);
         this.importer = new ChangeImporter(context, shard);
+this.warmUp = new TargetWarmUp(context, this::mayWarmUp);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.importStartNanos = context.getNanoTime();
         this.streamId = context.primary().getRoute().term() << 24;
@@ -110,7 +113,7 @@ final class IncomingMove {
     void handleCommit() {
         importer.handleCommit();
         if (isImporting() && shard.getSequence() > reportedSequence) {
-            context.requests().warmUpRowFetches(shard);
+            
             sendStatus(0);
         }
     }
@@ -154,7 +157,11 @@ final class IncomingMove {
         }
     }
 
-    /** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
+    void handleSamples(RequestSamples samples) {
+warmUp.handleSamples(samples);
+}
+
+/** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
     void handleHandoff(HandoffNotice notice) {
         isHandoffKnown = true;
         if (isTakingWrites() && !shard.isDamaged() && importer.queueWrites(notice.finalWrites(), notice.sequence())) {
@@ -215,15 +222,10 @@ final class IncomingMove {
                 blockingReason,
                 context.primary().getMedianCommitLatencyNanos(),
                 probeNanos,
-                isWarmingUp(),
-                isHandoffKnown,
-                copy.getProvisionalCheckpointId()));
+                mayWarmUp() && context.data().replicas().isPreloading(shard.getReplica()), isHandoffKnown, copy.getProvisionalCheckpointId(), warmUp.needsSamples()));
     }
 
-    private boolean isWarmingUp() {
-        return isImporting()
-                && context.getNanoTime() - importStartNanos < MAX_WARM_UP_NANOS
-                && context.data().replicas().isPreloading(shard.getReplica());
+    private boolean mayWarmUp() { return isTakingWrites() && context.getNanoTime() - importStartNanos < MAX_WARM_UP_NANOS;
     }
 
     private boolean isImporting() {

@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
@@ -180,7 +181,8 @@ public final class MoveManager implements ShardAccess {
         } else if (incoming != null && incoming.isNamedBy(message)) {
             switch (message) {
                 case ChangeBatch batch -> incoming.handleChanges(sender, batch);
-                case MoveOffer offer -> incoming.handleOffer(sender, offer);
+                case RequestSamples samples -> incoming.handleSamples(samples);
+case MoveOffer offer -> incoming.handleOffer(sender, offer);
                 case CopyReply reply -> incoming.handleCopyReply(reply);
                 case HandoffNotice notice -> incoming.handleHandoff(notice);
                 case AbortNotice _ -> incoming.handleAbort();

@@ -1,5 +1,7 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -76,7 +78,8 @@ final class OutgoingMove {
     private final HandoffAnnouncer announcer;
     private final long initialMedianCommitNanos;
     private final long initialWriteNanos;
-    private final WriteGate gate;
+    private final RequestSampler sampler;
+private final WriteGate gate;
     private final ConvergenceController convergence;
     private final BacklogEstimator backlog;
 
@@ -104,7 +107,8 @@ final class OutgoingMove {
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
         this.initialWriteNanos = context.requests().getWriteLatency().getUsualNanos();
         boolean isOptional = isOptional();
-        this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional);
+        this.sampler = new RequestSampler(context.getNanoTime());
+this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional, sampler::recordWrite);
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
         this.backlog = new BacklogEstimator(createBacklogSample());
         long nowNanos = context.getNanoTime();
@@ -134,10 +138,11 @@ final class OutgoingMove {
         backlog.recordSample(createBacklogSample());
         if (stream != null) {
             stream.sendProbe();
-            updateCatchUpRate(requireNonNull(status));
+sendSamples(stream);
+updateCatchUpRate(requireNonNull(status));
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
-                    || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());
+                    || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !isWarmingUp(status));
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
@@ -199,7 +204,8 @@ final class OutgoingMove {
         boolean isFirst = status == null;
         status = newStatus;
 
-        target.recordContact(sender);
+        sampler.setEnabled(needsSamples(newStatus));
+target.recordContact(sender);
         target.updateRoute(newStatus.target());
         importedSequence = Math.max(importedSequence, newStatus.committedSequence());
         recordProgress(newStatus);
@@ -342,8 +348,22 @@ final class OutgoingMove {
         }
     }
 
-    private static boolean isTargetReady(ImportStatus newStatus) {
-        return !newStatus.isPreloading() && newStatus.blockingReason().isEmpty();
+    private boolean isWarmingUp(ImportStatus newStatus) {
+        return newStatus.isPreloading() || (needsSamples(newStatus) && sampler.isShardHot(context.getNanoTime()));
+    }
+
+    private boolean needsSamples(ImportStatus newStatus) {
+        return newStatus.needsSamples() && context.data().state().getFormatLevel() >= FormatLevels.FILE_CATCH_UP;
+    }
+
+    private void sendSamples(ChangeStream currentStream) {
+        List<byte[]> samples = sampler.pollSamples();
+        if (!samples.isEmpty() && isUndecided()) {
+            currentStream.sendMessage(new RequestSamples(plan.getIdentity(), samples, sampler.isShardHot(context.getNanoTime())));
+        }
+    }
+
+    private boolean isTargetReady(ImportStatus newStatus) { return !isWarmingUp(newStatus) && newStatus.blockingReason().isEmpty();
     }
 
     private boolean isSwitchOverdue() {
@@ -371,7 +391,7 @@ final class OutgoingMove {
         progress.recordStatus(nowNanos, stream != null && !stream.isSaturated() && isTargetReady(newStatus));
         if (stream != null && stream.isSaturated()) {
             progress.recordBacklog(nowNanos, estimateBacklogBytes(), convergence.isBacklogShrinking());
-        } else if (newStatus.isPreloading() || (stream == null && importedSequence >= 0)) {
+        } else if (isWarmingUp(newStatus) || (stream == null && importedSequence >= 0)) {
             progress.recordProgress(nowNanos);
         }
         if (newStatus.blockingReason().isEmpty()) {
@@ -422,7 +442,7 @@ final class OutgoingMove {
         } else if (status != null && !status.blockingReason().isEmpty()) {
             return status.blockingReason();
 
-        } else if (status != null && status.isPreloading() && stream != null && !stream.isSaturated()) {
+        } else if (status != null && isWarmingUp(status) && stream != null && !stream.isSaturated()) {
             return "the target is loading the shard's active records";
         } else if (stream != null && stream.isSaturated() && !convergence.isBacklogShrinking()) {
             return "the shard's writes of " + convergence.getWriteBytesPerSecond()

@@ -1,5 +1,7 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.storage.state.ShardPhase;
+import java.util.function.Consumer;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -72,9 +74,6 @@ public final class RequestHandler {
     /** Below this utilization, commits are not slow because of their size. */
     private static final double MIN_PACING_UTILIZATION = 0.25;
 
-    /** The JVM's threshold for its optimizing compiler. */
-    private static final int MAX_WARM_UP_WRITE_COUNT = 15_000;
-
     private static final long SWITCHOVER_HOLD_NANOS = PrepareSwitchover.HOLD_MILLIS * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
@@ -105,8 +104,7 @@ public final class RequestHandler {
     private final AnnouncedFloors announcedFloors;
 
     private @Nullable Serving serving;
-    private boolean areRowFetchesWarm;
-    private int warmUpWriteCount;
+    private long executedWriteCount;
     private boolean isHoldingWrites;
     private long holdDeadlineNanos;
 
@@ -193,7 +191,8 @@ public final class RequestHandler {
         } else if (!responder.reserveMemory(call)) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
         } else if (call.isWrite()) {
-            ages.recordWrite(call);
+            executedWriteCount++;
+ages.recordWrite(call);
             plainWrites.recordArrival(call);
             call.needsResend = !transitGuard.admitWrite(call);
             writeFlows.recordRequest(StorageRequest.getClientFlowId(request.flowId()));
@@ -242,44 +241,33 @@ public final class RequestHandler {
     }
 
     /**
-     * Links the code of a write's cache miss and starts its worker threads, once in a process. A primary whose own rows are
-     * all cached would otherwise do so in the freeze of its first incoming move; see journal/fleet.md.
+     * Executes a copy of a write on a shard that is being imported, and answers {@code client}. The copy
+     * joins no resend of a real write, which would share its reply.
      */
-    public void warmUpRowFetches(ShardState shard) {
-        if (serving != null && !areRowFetchesWarm && !shard.isDamaged()) {
-            areRowFetchesWarm = true;
-            for (WriteCall call : WarmUpCalls.createWrites(shard.getShardId())) {
-                serving.writes().executeWithoutLogging(call, shard.getReplica());
-            }
+    public void rehearseWrite(Peer client, DataRequest request) {
+        WriteCall call = new WriteCall(client, request);
+        call.isRehearsal = true;
+        call.recordArrival(context.getNanoTime());
+        executedWriteCount++;
+        if (responder.reserveMemory(call)) {
+            writeQueue.submitCall(call, call.readNanos);
+        } else {
+            responder.sendRefusal(call, RefusalReason.OVERLOADED);
         }
     }
 
-    /**
-     * Executes a write that resembles {@code importedWrite} without logging it, until the code of a cache miss is compiled. That of
-     * a primary without such writes of its own is too slow for a busy shard; see journal/cache-misses.md.
-     */
-    public void warmUpWritePath(ShardState shard, byte[] importedWrite) {
-        if (serving != null
-                && warmUpWriteCount < MAX_WARM_UP_WRITE_COUNT
-                && importedWrite.length < AdmissionLimits.BULK_BYTES
-                && !shard.isDamaged()
-                && !shard.getReplica().mayHaveFormat1Rows()
-                && shard.getReplica().getSizeBytes() > context.settings().rowCacheBytes() / 4
-                && !writeContext.workers().isBusy(SizeClass.ORDINARY)) {
-            warmUpWriteCount++;
-            WriteCall call = WarmUpCalls.createSimilarWrite(
-                    ShardWrite.decodePayload(importedWrite),
-                    context.clock().getReading().timeMillis());
-            serving.writes().executeWithoutLogging(call, shard.getReplica());
-        }
+    /** Returns the number of writes and rehearsals that this member has received since its start. */
+    public long getExecutedWriteCount() {
+        return executedWriteCount;
     }
 
     public WriteLatency getWriteLatency() {
         return pendingReplies.getLatency();
     }
 
-    public WriteGate createGate(long maxThrottleWaitNanos, boolean mayRefuseWrites) {
-        return new WriteGate(context, responder, this::dispatchCall, maxThrottleWaitNanos, mayRefuseWrites);
+    /** {@code writeListener} gets each small write once. */
+public WriteGate createGate(long maxThrottleWaitNanos, boolean mayRefuseWrites, Consumer<DataRequest> writeListener) {
+        return new WriteGate(context, responder, this::dispatchCall, maxThrottleWaitNanos, mayRefuseWrites, writeListener);
     }
 
     /** Makes new writes wait for a planned change of primary. A repeated call does not extend the wait. */
@@ -422,8 +410,14 @@ public final class RequestHandler {
         largeWrites.endStep(call);
         ShardState shard = data.state().findShard(call.getShardId());
         Serving current = serving;
-        if (current == null) {
-            applyDecision(call, rules.decideWriteOnNonPrimary(call, shard));
+        if (call.isRehearsal) {
+            if (current != null && shard != null && shard.getPhase() == ShardPhase.IMPORTING && !shard.isDamaged()) {
+                current.writes().rehearseWrite(call, shard.getReplica());
+            } else {
+                responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
+            }
+            return;
+        } else if (current == null) { applyDecision(call, rules.decideWriteOnNonPrimary(call, shard));
             return;
         }
         boolean isActivating = current.access().isActivating(call.getShardId());

@@ -1,5 +1,6 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.storage.request.call.RequestPhase;
@@ -30,6 +31,7 @@ public final class WriteGate {
     private final Consumer<StorageRequest> dispatcher;
     private final long maxThrottleWaitNanos;
     private final boolean mayRefuseWrites;
+private final Consumer<DataRequest> writeListener;
     private final CoalescedTask releaseTask;
     private final ArrayDeque<StorageRequest> queuedCalls = new ArrayDeque<>();
     private final ThrottledWrites throttledWrites = new ThrottledWrites();
@@ -46,12 +48,13 @@ public final class WriteGate {
             Responder responder,
             Consumer<StorageRequest> dispatcher,
             long maxThrottleWaitNanos,
-            boolean mayRefuseWrites) {
+            boolean mayRefuseWrites, Consumer<DataRequest> writeListener) {
         this.context = context;
         this.responder = responder;
         this.dispatcher = dispatcher;
         this.maxThrottleWaitNanos = maxThrottleWaitNanos;
         this.mayRefuseWrites = mayRefuseWrites;
+this.writeListener = writeListener;
         this.releaseTask = new CoalescedTask(context.environment(), this::releaseCalls);
         this.nextAdmissionNanos = context.getNanoTime();
     }
@@ -90,7 +93,10 @@ public final class WriteGate {
 
     /** Returns true if the write may execute now. Otherwise it has been queued or refused. */
     boolean admitCall(StorageRequest call, boolean isLarge, long uncommittedBytes) {
-        // Throttling a resolution would only prolong its locks.
+        if (!call.isAdmitted && !isLarge) {
+writeListener.accept(call.request);
+}
+// Throttling a resolution would only prolong its locks.
         call.isAdmitted |= call.getWriteRequest().isResolution();
         long nowNanos = context.getNanoTime();
         if (state == State.SWITCHING && (isLarge || uncommittedBytes > MAX_SWITCH_UNCOMMITTED_BYTES)) {

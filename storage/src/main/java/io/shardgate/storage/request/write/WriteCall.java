@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A write. */
 public final class WriteCall extends StorageRequest {
+    /** The write is a copy of one that the source of a move has executed. It is executed and answered, but never logged. */
+    public boolean isRehearsal;
+
     /** Set once the write has had to wait for another write, a worker thread or its chunks. */
     @Nullable
     WriteOperation operation;

@@ -23,6 +23,10 @@ public record WriteContext(
         WriteLocks locks,
         BiConsumer<WriteCall, KeyLock> blockedWriteHandler,
         Consumer<WriteCall> dispatcher) {
+    WriteContext withLocks(WriteLocks otherLocks) {
+        return new WriteContext(node, engine, responder, metrics, workers, otherLocks, blockedWriteHandler, dispatcher);
+    }
+
     /** Returns whether {@code call} has too many arguments to execute on the event loop. */
     public boolean isLarge(StorageRequest call) {
         return call.requestBytes >= node.settings().getLargeWriteBytes();

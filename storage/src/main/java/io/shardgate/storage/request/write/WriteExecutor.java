@@ -30,6 +30,7 @@ public final class WriteExecutor {
     private final MemberData data;
     private final PendingReplies pendingReplies;
     private final WriteAppender appender;
+private final WriteRehearsals rehearsals;
     private final RequestIdClock clock;
     private final ExpiryClock expiryClock;
     /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
@@ -39,6 +40,7 @@ public final class WriteExecutor {
         this.context = context;
         this.data = data;
         this.pendingReplies = pendingReplies;
+rehearsals = new WriteRehearsals(context);
         expiryClock = new ExpiryClock(primary.getGroupClock());
         appender = new WriteAppender(primary, context.metrics(), context.node().space(), expiryClock);
         clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);
@@ -66,9 +68,7 @@ public final class WriteExecutor {
             return;
         }
         ChunkedValue incompleteValue = call.getWriteRequest().findIncompleteValue();
-        RecordReader reader = speculative == null && isEventLoopBusy()
-                ? replica.createNonDecodingReader()
-                : replica.createAppendedReader(speculative == null ? null : speculative.view());
+        RecordReader reader = createReader(replica, speculative);
         try {
             if (incompleteValue != null) {
                 logNextChunk(call, shard, incompleteValue, reader);
@@ -84,28 +84,10 @@ public final class WriteExecutor {
         }
     }
 
-    /** Executes {@code call} on a worker thread and discards the result. */
-    public void executeWithoutLogging(WriteCall call, ShardReplica replica) {
-        WriteContext isolated = new WriteContext(
-                context.node(),
-                context.engine(),
-                context.responder(),
-                context.metrics(),
-                context.workers(),
-                new WriteLocks(context.responder()),
-                (_, _) -> {},
-                finished -> {
-                    SpeculativeResult result =
-                            requireNonNull(finished.operation).getResult();
-                    boolean _ = result != null && result.isValidIn(replica);
-                });
-        TimeBounds time = clock.computeBounds(call);
-        try {
-            context.engine().executeWrite(replica.createAppendedReader(null), call.getWriteRequest(), time);
-        } catch (CacheMissException miss) {
-            call.operation = new WriteOperation(isolated, call);
-            call.operation.executeOnWorker(replica, time, miss);
-        }
+    /** See {@link WriteCall#isRehearsal}. */
+    public void rehearseWrite(WriteCall call, ShardReplica replica) {
+        call.getWriteRequest().setFormatLevel(data.state().getFormatLevel());
+        rehearsals.rehearseWrite(call, replica, clock.computeBounds(call), createReader(replica, null));
     }
 
     /** Returns the sequences of the shard's chunked values whose writes may still execute. */
@@ -129,6 +111,12 @@ public final class WriteExecutor {
 
     public ExpiryClock getExpiryClock() {
         return expiryClock;
+    }
+
+    private RecordReader createReader(ShardReplica replica, @Nullable SpeculativeResult speculative) {
+        return speculative == null && isEventLoopBusy()
+                ? replica.createNonDecodingReader()
+                : replica.createAppendedReader(speculative == null ? null : speculative.view());
     }
 
     private boolean isEventLoopBusy() {
