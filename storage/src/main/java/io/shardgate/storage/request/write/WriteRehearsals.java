@@ -1,6 +1,6 @@
 package io.shardgate.storage.request.write;
 
-import io.shardgate.protocol.resp.RespWriter;
+import io.shardgate.protocol.RespWriter;
 import org.jspecify.annotations.Nullable;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.commands.WriteRequest;
