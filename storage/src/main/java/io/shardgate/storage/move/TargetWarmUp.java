@@ -23,9 +23,6 @@ import java.util.List;
  * after the switch find compiled code and cached rows. See journal/target-warm-up.md.
  */
 final class TargetWarmUp {
-    /** The optimizing compiler takes a method after 5,000 to 15,000 calls. The latency is steady before that too. */
-    private static final int MIN_EXECUTED_WRITE_COUNT = 20_000;
-
     private static final int CLIENT_COUNT = 8;
 
     /** Leaves two thirds of the event loop to the group's own requests, however slow the code is. */
@@ -37,7 +34,7 @@ final class TargetWarmUp {
     /** Each execution counts as a use of its player, so repeating all samples would make the cache preload all of them. */
     private static final int MAX_REPEATED_SAMPLE_COUNT = 64;
 
-    private static final int WINDOW_SAMPLE_COUNT = 500;
+    private static final int WINDOWS_PER_COMPILATION = 40;
     private static final double STEADY_LATENCY_RATIO = 0.9;
 
     /** A closed loop, which stands for a router. */
@@ -113,16 +110,20 @@ private final BooleanSupplier mayRun;
         return queuedSamples.poll();
     }
 
-    private boolean isCodeCompiled() {
-        return context.requests().getExecutedWriteCount() >= MIN_EXECUTED_WRITE_COUNT;
-    }
+    /** The latency is steady before the compilation too, so it cannot show that. */
+private boolean isCodeCompiled() {
+        return context.requests().getExecutedWriteCount() >= getWarmUpWriteCount(); }
+
+private int getWarmUpWriteCount() {
+return context.node().settings().getWarmUpWriteCount();
+}
 
     private void recordLatency(long latencyNanos) {
         if (!isCodeCompiled()) {
             return;
         }
         windowLatencyNanos += latencyNanos;
-        if (++windowSampleCount == WINDOW_SAMPLE_COUNT) {
+        if (++windowSampleCount == getWarmUpWriteCount() / WINDOWS_PER_COMPILATION) {
             isSteady |= windowLatencyNanos >= STEADY_LATENCY_RATIO * previousWindowLatencyNanos;
             previousWindowLatencyNanos = windowLatencyNanos;
             windowLatencyNanos = 0;

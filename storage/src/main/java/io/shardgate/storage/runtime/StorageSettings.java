@@ -37,6 +37,14 @@ public record StorageSettings(
         return Math.min(AdmissionLimits.BULK_BYTES, logCacheBytes / 8);
     }
 
+    /**
+     * Returns the number of writes after which their code counts as compiled: the optimizing compiler takes a method after
+     * 5,000 to 15,000 calls. Only a simulation has a lower number.
+     */
+    public int getWarmUpWriteCount() {
+        return Math.clamp(logCacheBytes / 1024, 40, 20_000);
+    }
+
     /** Returns the size of the chunks in which a long value is logged. Only a simulation has smaller ones. */
     public int getChunkBytes() {
         return Math.clamp(logCacheBytes / 32, 256, 128 << 10);
