@@ -113,6 +113,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 ## Storage, disk space and memory
 
 - [Log format](log-format.md)
+- [Pipelined commits, and a lazy third copy by default](commit-pipeline.md)
 - [Log retention and restart time](log-retention.md)
 - [Memory of a restart](log-recovery-memory.md)
 - [Shard stores and checkpoint transfer](shard-stores.md)
@@ -123,6 +124,7 @@ Each entry records one decision: the problem, every attempt with its numbers, an
 - [Disk space and descriptors](disk-space.md)
 - [Native memory of a storage node](native-memory.md)
 - [Formats that can change](formats.md)
+- [Running only at format level 5 and above](lowest-running-level.md)
 
 ## Speed and overload
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class PermanentRequestIdTest {
     private static final int STORED_COUNT = 300;
 
-    private enum Event {
+    enum Event {
         NONE,
         FAILOVER,
         RESTART,
@@ -62,6 +62,8 @@ class PermanentRequestIdTest {
 
     @Test
     void resendOfASlowWriteNeedsNoWorkerThread() {
+        // The first resend starts the scan of the erased hash tags.
+        sendPayment(1);
         sendSlowPayment();
         scenario.getPrimary(0).getProcess().stallLane(WorkerLane.READ);
 
