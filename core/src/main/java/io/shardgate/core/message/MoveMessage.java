@@ -78,6 +78,7 @@ public sealed interface MoveMessage extends Message {
      * @param slowIntervalCount increases with each interval in which the source's commits were slower than without a copy
      * @param minSequence at most that of {@code checkpoint}; a member resumes an uninstalled copy of an earlier one
      * @param isProvisional the target should not install the checkpoint, because a later one may follow
+     * @param minBytesPerSecond the adaptive rate that the copy needs in order to outrun the shard's writes, or 0
      */
     @Tag(42)
     record MoveOffer(
@@ -91,7 +92,7 @@ public sealed interface MoveMessage extends Message {
             long minSequence,
 
             @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP)
-            boolean isProvisional)
+            boolean isProvisional, @Tag(1002) long minBytesPerSecond)
             implements MoveMessage {}
 
     /**

@@ -18,21 +18,14 @@ final class CatchUpRateController {
     private static final int MIN_WRITE_RATE_MULTIPLE = 2;
 
     private static final long LATENCY_MARGIN_NANOS = MILLISECOND / 2;
-    /** Latencies that a catch-up has raised beyond this show that the hardware cannot carry both it and the load. */
-    private static final long OVERLOAD_LATENCY_NANOS = 20 * MILLISECOND;
-
-    private static final int OVERLOAD_TO_USUAL_RATIO = 4;
-
-    /** Above this write rate, the minimum rate is too far from converging to be worth its share of an overloaded disk. */
-    private static final long MIN_PAUSING_WRITE_BYTES_PER_SECOND = 2 * MIN_BYTES_PER_SECOND;
 
     /** The compactions of an import follow it by seconds, so a faster increase would overshoot. */
     private static final double INCREASE_FACTOR = 1.05;
 
     private static final double DECREASE_FACTOR = 1.5;
 
-    /** The median commits of both groups, and the source's mean time from a write's arrival to its reply. */
-    record Latencies(long sourceCommitNanos, long targetCommitNanos, long sourceWriteNanos) {}
+    /** The median commit latencies of the two groups. */
+    record Latencies(long sourceCommitNanos, long targetCommitNanos) {}
 
     private final Latencies usual;
     private final boolean mayPause;
@@ -49,13 +42,11 @@ final class CatchUpRateController {
     }
 
     /** Runs at each tick. The players have priority, so an overload lowers the rate even below that of their writes. */
-    void updateRate(Latencies recent, double writeBytesPerSecond, boolean isSourceStoreBehind) {
+    void updateRate(Latencies recent, double writeBytesPerSecond, boolean isSourceOverloaded) {
         boolean isCongested = isCongested(recent.sourceCommitNanos, usual.sourceCommitNanos)
                 || isCongested(recent.targetCommitNanos, usual.targetCommitNanos);
-        boolean isOverloaded = isSourceStoreBehind
-                || isOverloaded(recent.sourceWriteNanos, usual.sourceWriteNanos)
-                || isOverloaded(recent.targetCommitNanos, usual.targetCommitNanos);
-        if (isOverloaded && mayPause && writeBytesPerSecond > MIN_PAUSING_WRITE_BYTES_PER_SECOND) {
+        boolean isOverloaded = isSourceOverloaded || SourceLoad.isSlow(recent.targetCommitNanos, usual.targetCommitNanos);
+        if (isOverloaded && mayPause && writeBytesPerSecond > SourceLoad.HIGH_WRITE_BYTES_PER_SECOND) {
             bytesPerSecond = PAUSED_BYTES_PER_SECOND;
             return;
         }
@@ -68,9 +59,5 @@ final class CatchUpRateController {
 
     private static boolean isCongested(long recentNanos, long usualNanos) {
         return recentNanos > 2 * usualNanos + LATENCY_MARGIN_NANOS;
-    }
-
-    private static boolean isOverloaded(long recentNanos, long usualNanos) {
-        return recentNanos > Math.max(OVERLOAD_LATENCY_NANOS, OVERLOAD_TO_USUAL_RATIO * usualNanos);
     }
 }

@@ -84,7 +84,7 @@ final class CheckpointSelector {
     }
 
     /** {@code backlogBytes} is the size of the shard's writes since the checkpoint. */
-    MoveOffer createOffer(long backlogBytes) {
+    MoveOffer createOffer(long backlogBytes, long minBytesPerSecond) {
         return new MoveOffer(
                 plan.getIdentity(),
                 plan,
@@ -92,8 +92,7 @@ final class CheckpointSelector {
                 checkpoint,
                 context.primary().pollSlowIntervalCount(),
                 offeredMinSequence,
-                isProvisional(backlogBytes));
-    }
+                isProvisional(backlogBytes), minBytesPerSecond); }
 
     /** Requests a later checkpoint if the target has copied the current one, and a further round is worthwhile. */
     void handleProvisionalCopy(String checkpointId, long backlogBytes) {

@@ -38,17 +38,20 @@ final class GroupCopy {
     private final MoveContext context;
     private final MovePlan plan;
     private final RemoteGroup source;
+private final long initialCommitNanos;
     private final CopyRateController sourceRate;
     private final CopyRateController targetRate;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
     private long minSequence;
+private long minBytesPerSecond;
     private boolean isOfferProvisional;
 
     GroupCopy(MoveContext context, MovePlan plan, RemoteGroup source) {
         this.context = context;
         this.plan = plan;
         this.source = source;
+this.initialCommitNanos = context.primary().getMedianCommitLatencyNanos();
         this.sourceRate = new CopyRateController(context.getNanoTime());
         this.targetRate = new CopyRateController(context.getNanoTime());
     }
@@ -56,6 +59,9 @@ final class GroupCopy {
     void handleOffer(MoveOffer offer) {
         sourceRate.updateRate(context.getNanoTime(), getCopiedBytes(), offer.slowIntervalCount());
         isOfferProvisional = offer.isProvisional();
+        boolean isTargetOverloaded = context.data().replicas().areStoresBehind()
+                || SourceLoad.isSlow(context.primary().getMedianCommitLatencyNanos(), initialCommitNanos);
+        minBytesPerSecond = isTargetOverloaded ? 0 : offer.minBytesPerSecond();
         if (offer.checkpoint() != null && !offer.checkpoint().equals(checkpoint)) {
             checkpoint = offer.checkpoint();
             minSequence = offer.minSequence();
@@ -173,7 +179,7 @@ final class GroupCopy {
 
     private long getRateLimit() {
         return plan.copyBytesPerSecond() == MovePlan.ADAPTIVE_COPY_RATE
-                ? Math.min(sourceRate.getBytesPerSecond(), targetRate.getBytesPerSecond())
+                ? Math.max(minBytesPerSecond, Math.min(sourceRate.getBytesPerSecond(), targetRate.getBytesPerSecond()))
                 : plan.copyBytesPerSecond();
     }
 

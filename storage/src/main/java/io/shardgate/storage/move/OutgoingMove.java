@@ -77,7 +77,7 @@ final class OutgoingMove {
     private final ProgressTimer progress;
     private final HandoffAnnouncer announcer;
     private final long initialMedianCommitNanos;
-    private final long initialWriteNanos;
+    private final SourceLoad load;
     private final RequestSampler sampler;
 private final WriteGate gate;
     private final ConvergenceController convergence;
@@ -105,7 +105,7 @@ private final WriteGate gate;
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
-        this.initialWriteNanos = context.requests().getWriteLatency().getUsualNanos();
+        this.load = new SourceLoad(context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), context.getNanoTime());
         boolean isOptional = isOptional();
         this.sampler = new RequestSampler(context.getNanoTime());
 this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional, sampler::recordWrite);
@@ -134,12 +134,14 @@ this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!
         target.updateRoute(route);
     }
 
-    void handleTick() {
-        backlog.recordSample(createBacklogSample());
+    void handleTick() { backlog.recordSample(createBacklogSample());
+updateLoad();
         if (stream != null) {
             stream.sendProbe();
 sendSamples(stream);
-updateCatchUpRate(requireNonNull(status));
+requireNonNull(catchUpRate).updateRate(
+new CatchUpRateController.Latencies(context.primary().getMedianCommitLatencyNanos(), requireNonNull(status).medianCommitLatencyNanos()),
+(double) convergence.getWriteBytesPerSecond(), load.isOverloaded());
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
                     || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !isWarmingUp(status));
@@ -306,24 +308,19 @@ target.recordContact(sender);
                 importedSequence < 0 ? MoveProgress.Phase.COPYING : MoveProgress.Phase.CATCHING_UP, describeBlocker());
     }
 
-    private void updateCatchUpRate(ImportStatus lastStatus) {
-        long commitNanos = context.primary().getMedianCommitLatencyNanos();
+    private void updateLoad() {
         // The wait at the throttle is intended, and has its own limit.
         long writeNanos = convergence.getThrottleBytesPerSecond() > 0
-                ? commitNanos
+                ? context.primary().getMedianCommitLatencyNanos()
                 : context.requests().getWriteLatency().getRecentNanos();
-        requireNonNull(catchUpRate)
-                .updateRate(
-                        new CatchUpRateController.Latencies(
-                                commitNanos, lastStatus.medianCommitLatencyNanos(), writeNanos),
-                        (double) convergence.getWriteBytesPerSecond(),
-                        context.data().replicas().areStoresBehind());
+        load.updateLoad(
+                context.getNanoTime(), shard.getCommittedBytes(), writeNanos, context.data().replicas().areStoresBehind());
     }
 
     private ChangeStream createStream(Peer sender, ImportStatus newStatus) {
         catchUpRate = new CatchUpRateController(
                 new CatchUpRateController.Latencies(
-                        initialMedianCommitNanos, newStatus.medianCommitLatencyNanos(), initialWriteNanos),
+                        initialMedianCommitNanos, newStatus.medianCommitLatencyNanos()),
                 isOptional());
         long sequence = newStatus.receivedSequence();
         long fromIndex = Math.max(
@@ -382,7 +379,7 @@ target.recordContact(sender);
 
     private void sendOffer() {
         checkpointSelector.requestCheckpoint();
-        target.sendMessage(checkpointSelector.createOffer(estimateCheckpointBacklogBytes()));
+        target.sendMessage(checkpointSelector.createOffer(estimateCheckpointBacklogBytes(), load.getMinCopyBytesPerSecond()));
     }
 
     private void recordProgress(ImportStatus newStatus) {
@@ -420,6 +417,9 @@ target.recordContact(sender);
             return "a scrub has outvoted a store from which the target may have copied the shard";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
+        } else if (isOptional() && load.isOverloadPersistent()) {
+            return "the source cannot carry both the move and the shard's writes of " + load.getWriteBytesPerSecond()
+                    + " bytes/s: they stay slow although the move yields";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CatchUpRateControllerTest {
-    private static final Latencies USUAL = createLatencies(1, 10, 2);
+    private static final Latencies USUAL = createLatencies(1, 10);
 
     private final CatchUpRateController controller = new CatchUpRateController(USUAL, true);
 
@@ -17,7 +17,7 @@ class CatchUpRateControllerTest {
     void rateRisesFromItsMinimumWhileCommitsStayNearTheirBaseline() {
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
 
-        runTicks(createLatencies(2, 20, 4));
+        runTicks(createLatencies(2, 20));
 
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MAX_BYTES_PER_SECOND);
     }
@@ -27,24 +27,22 @@ class CatchUpRateControllerTest {
     void slowCommitsOfEitherGroupLowerTheRateToTwiceTheWriteRate(long sourceMillis, long targetMillis) {
         runTicks(USUAL);
 
-        runTicks(createLatencies(sourceMillis, targetMillis, 4));
+        runTicks(createLatencies(sourceMillis, targetMillis));
 
         assertThat(controller.getBytesPerSecond()).isEqualTo(10_000_000);
     }
 
     @ParameterizedTest
-    @CsvSource({"10, 21", "41, 2"})
-    void overloadOfEitherGroupLowersTheRateToItsMinimum(long targetMillis, long writeMillis) {
-        runTicks(USUAL);
-        runTicks(createLatencies(1, targetMillis, writeMillis));
+    @CsvSource({"10, true", "41, false"}) void overloadOfEitherGroupLowersTheRateToItsMinimum(long targetMillis, boolean isSourceOverloaded) { runTicks(USUAL);
+for (int tick = 0; tick < 12; tick++) { controller.updateRate(createLatencies(1, targetMillis), 5_000_000, isSourceOverloaded); }
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
     }
 
     @ParameterizedTest
-    @CsvSource({"10, 21, false", "41, 2, false", "10, 2, true"})
-    void overloadPausesTheCatchUpOfLargeWrites(long targetMillis, long writeMillis, boolean isStoreBehind) {
+    @CsvSource({"10, true", "41, false"})
+    void overloadPausesTheCatchUpOfLargeWrites(long targetMillis, boolean isSourceOverloaded) {
         for (int tick = 0; tick < 80; tick++) {
-            controller.updateRate(createLatencies(1, targetMillis, writeMillis), 35_000_000, isStoreBehind);
+            controller.updateRate(createLatencies(1, targetMillis), 35_000_000, isSourceOverloaded);
             assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.PAUSED_BYTES_PER_SECOND);
         }
 
@@ -56,7 +54,7 @@ class CatchUpRateControllerTest {
     void mandatoryCatchUpDoesNotPause() {
         CatchUpRateController mandatoryController = new CatchUpRateController(USUAL, false);
         for (int tick = 0; tick < 200; tick++) {
-            mandatoryController.updateRate(createLatencies(50, 1, 50), 35_000_000, false);
+            mandatoryController.updateRate(createLatencies(50, 1), 35_000_000, true);
         }
 
         assertThat(mandatoryController.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
@@ -68,7 +66,6 @@ class CatchUpRateControllerTest {
         }
     }
 
-    private static Latencies createLatencies(long sourceMillis, long targetMillis, long writeMillis) {
-        return new Latencies(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, writeMillis * MILLISECOND);
+    private static Latencies createLatencies(long sourceMillis, long targetMillis) { return new Latencies(sourceMillis * MILLISECOND, targetMillis * MILLISECOND);
     }
 }
