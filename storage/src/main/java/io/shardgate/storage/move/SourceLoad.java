@@ -57,9 +57,10 @@ final class SourceLoad {
         long windowNanos = Math.max(elapsedNanos, Math.min(nowNanos - startNanos, RATE_WINDOW_NANOS));
         writeBytesPerSecond +=
                 ((double) (writtenBytes - lastWrittenBytes) * SECOND - writeBytesPerSecond * elapsedNanos) / windowNanos;
+        // Without a write, the latency is outdated, unless the stores have stopped the writes.
+        boolean areWritesSlow = isSlow(writeNanos, usualWriteNanos) && (writtenBytes > lastWrittenBytes || areStoresBehind);
         lastUpdateNanos = nowNanos;
         lastWrittenBytes = writtenBytes;
-        boolean areWritesSlow = isSlow(writeNanos, usualWriteNanos);
         // An overload can lower the write rate, which must not end its period.
         boolean isCounted = areWritesSlow && (writeBytesPerSecond > HIGH_WRITE_BYTES_PER_SECOND || slowPeriodNanos > 0);
         slowPeriodNanos = Math.max(0, slowPeriodNanos + (isCounted ? elapsedNanos : -elapsedNanos));
