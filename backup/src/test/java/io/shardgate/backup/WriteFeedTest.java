@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardgate.backup.backend.ObjectStores;
 import io.shardgate.backup.format.ArchivedWrite;
 import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.DamagedArchiveException;
 import io.shardgate.backup.format.PointName;
 import io.shardgate.backup.format.RestorePoint;
 import io.shardgate.backup.format.RestorePoint.ShardChain;
@@ -187,7 +188,8 @@ class WriteFeedTest implements WriteFeed.Listener {
             store.remainingCallCount = callIndex;
             try {
                 readPoint(feed, point);
-            } catch (IOException _) {
+            } catch (IOException e) {
+                assertThat(e).isNotInstanceOf(DamagedArchiveException.class);
                 readPoint(feed, point);
             }
 

@@ -36,6 +36,7 @@ import io.shardgate.protocol.command.TransactionReplies;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -113,8 +114,7 @@ public final class CommandEngine {
 
     /** {@code reader} has every chunk of the chunked values of {@code request}. */
     public WriteResult executeWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
-        return executeInKeyspace(
-                createKeyspace(new RowBuffer(reader, true), createContext(request, time)), request, time);
+        return executeInKeyspace(createWriteKeyspace(reader, request, time), request, time);
     }
 
     /**
@@ -123,7 +123,7 @@ public final class CommandEngine {
      */
     public @Nullable WriteResult speculateWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
         if (request.findIncompleteValue() == null) {
-            Keyspace keyspace = createKeyspace(new RowBuffer(reader, true), createContext(request, time));
+            Keyspace keyspace = createWriteKeyspace(reader, request, time);
             WriteResult result = executeInKeyspace(keyspace, request, time);
             if (request.chunkedValues.isEmpty() && !request.isResolution()) {
                 request.chunkedValues = keyspace.listChunkableValues(result.changes());
@@ -151,11 +151,20 @@ public final class CommandEngine {
 
     /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
     public static void prefetchValue(RecordReader reader, byte[] headKey) {
-        Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
+        visitHash(new RowBuffer(reader, false), headKey, StoredHash::prefetchPages);
+    }
+
+    /** Makes {@code reader} read what the writes to the key of {@code headKey} need; see {@link StoredHash#prefetchForWrites}. */
+    public static void prefetchForWrites(RecordReader reader, byte[] headKey, boolean mayLoadAllPages) {
+        visitHash(new RowBuffer(reader, true), headKey, hash -> hash.prefetchForWrites(mayLoadAllPages));
+    }
+
+    private static void visitHash(RowBuffer rows, byte[] headKey, Consumer<StoredHash> visitor) {
+        Keyspace keyspace = new Keyspace(rows, LayoutLimits.DEFAULT, FORMER_LAYOUT);
         keyspace.ignoreLocksAfter(0);
         KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
         if (entry.isHash()) {
-            new StoredHash(keyspace, entry).prefetchPages();
+            visitor.accept(new StoredHash(keyspace, entry));
         }
     }
 
@@ -179,8 +188,12 @@ public final class CommandEngine {
         return rows.collectChanges();
     }
 
-    private static ExecutionContext createContext(WriteRequest request, TimeBounds time) {
-        return new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), request.randomSeed);
+    private Keyspace createWriteKeyspace(RecordReader reader, WriteRequest request, TimeBounds time) {
+        return new Keyspace(
+                new RowBuffer(reader, true),
+                limits.withFormatLevel(request.getFormatLevel()),
+                FORMER_LAYOUT,
+                new ExecutionContext(time.expiryMillis(), time.deadlineBaseMillis(), request.randomSeed));
     }
 
     private Keyspace createKeyspace(RowBuffer rows, ExecutionContext context) {
