@@ -304,7 +304,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public ShardStore installCopy(CheckpointCopy copy, StoreId storeId) {
-        return installStore(((IncomingCopy) copy).takeDirectory(), storeId);
+        Path directory = ((IncomingCopy) copy).takeDirectory();
+return callOperation("install " + storeId, () -> stores.installStore(directory, storeId, true));
     }
 
     @Override
@@ -318,7 +319,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** Like {@link #installCopy}, for a complete store in {@code directory}, which is on this disk's volume. */
     public ShardStore installStore(Path directory, StoreId storeId) {
-        return callOperation("install " + storeId, () -> stores.installStore(directory, storeId));
+        return callOperation("install " + storeId, () -> stores.installStore(directory, storeId, false));
     }
 
     /** The caller closes the result before this disk. */

@@ -1,5 +1,6 @@
 package io.shardgate.storage;
 
+import io.shardgate.storage.move.MoveCompactions;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -400,7 +401,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         backup.handleTick();
         scrubber.handleTick(servingPrimary);
         exports.updateExports();
-        data.replicas().startApply();
+MoveCompactions.updateStores(context, data);
+data.replicas().startApply();
         data.compactor()
                 .compactLog(
                         Math.min(

@@ -86,7 +86,7 @@ public interface Disk {
 
     /**
      * Makes a completed copy the store {@code storeId}, atomically replacing a store of that ID that is not open, and
-     * opens it as {@link #openStore} does.
+     * opens it as {@link #openStore} does, but with {@linkplain ShardStore#setCompactionDeferred deferred compactions}.
      */
     ShardStore installCopy(CheckpointCopy copy, StoreId storeId);
 

@@ -9,7 +9,7 @@ final class CompactionRate {
     static final long MAX_BYTES_PER_SECOND = 1 << 30;
 
     /** RocksDB starts a compaction at 4 files in level 0, and delays writes at 12. */
-    private static final int MAX_FILE_COUNT_WITHOUT_BACKLOG = 4;
+    static final int MAX_FILE_COUNT_WITHOUT_BACKLOG = 4;
 
     /** RocksDB delays writes at 3 memtables that wait for a flush. */
     private static final int BACKLOG_PER_WAITING_MEMTABLE = 4;

@@ -51,6 +51,7 @@ final class RocksResources implements AutoCloseable {
     private final BackgroundRates rates;
     private final Options openOptions;
     private final Options createOptions;
+private final Options deferredOptions;
     private final Options inspectOptions;
     private final WriteOptions writeOptions;
     private final FlushOptions flushOptions;
@@ -89,7 +90,10 @@ final class RocksResources implements AutoCloseable {
         }
         rates = new BackgroundRates(rateLimiter, fileManager);
         createOptions = registerReference(new Options(openOptions)).setCreateIfMissing(true);
-        writeOptions = registerReference(new WriteOptions()).setDisableWAL(true);
+        deferredOptions = registerReference(new Options(openOptions))
+.setDisableAutoCompactions(true)
+.setLevel0SlowdownWritesTrigger(CompactionDeferral.SLOWDOWN_FILE_COUNT + CompactionDeferral.EXTRA_FILE_COUNT);
+writeOptions = registerReference(new WriteOptions()).setDisableWAL(true);
         flushOptions =
                 registerReference(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
     }
@@ -155,7 +159,12 @@ final class RocksResources implements AutoCloseable {
         return openOptions;
     }
 
-    Options getCreateOptions() {
+    /** Returns the options of a store whose {@link CompactionDeferral} starts with its opening. */
+Options getDeferredOptions() {
+return deferredOptions;
+}
+
+Options getCreateOptions() {
         return createOptions;
     }
 
@@ -244,7 +253,7 @@ final class RocksResources implements AutoCloseable {
                 .setSstPartitionerFactory(registerReference(new SstPartitionerFixedPrefixFactory(1)))
                 .setMaxBackgroundJobs(3)
                 // Each cold read visits every file of level 0, and allowing more of them does not load data faster.
-                .setLevel0SlowdownWritesTrigger(12)
+                .setLevel0SlowdownWritesTrigger(CompactionDeferral.SLOWDOWN_FILE_COUNT)
                 .setRateLimiter(rateLimiter)
                 .setWritableFileMaxBufferSize(BYTES_PER_SYNC)
                 .setBytesPerSync(BYTES_PER_SYNC)

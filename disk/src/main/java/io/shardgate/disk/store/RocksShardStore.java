@@ -20,6 +20,13 @@ import org.rocksdb.WriteOptions;
 
 /** One shard in one RocksDB instance without a WAL. It opens and closes the instance, and passes each call to one part. */
 final class RocksShardStore implements ShardStore {
+enum OpenMode {
+CREATE,
+OPEN,
+/** See {@link ShardStore#setCompactionDeferred}. */
+OPEN_DEFERRED
+}
+
     private final StoreContext context;
     private final Runnable closeListener;
     private final RocksDB database;
@@ -33,17 +40,21 @@ final class RocksShardStore implements ShardStore {
     private final StorePurger purger;
     private final Set<RocksStoreSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
-    RocksShardStore(StoreId storeId, Path directory, boolean isNew, StoreContext context, Runnable closeListener)
+    RocksShardStore(StoreId storeId, Path directory, OpenMode mode, StoreContext context, Runnable closeListener)
             throws RocksDBException {
         this.context = context;
         this.closeListener = closeListener;
         RocksResources resources = context.resources();
         database =
-                RocksDB.open(isNew ? resources.getCreateOptions() : resources.getOpenOptions(), directory.toString());
+                RocksDB.open(switch (mode) {
+case CREATE -> resources.getCreateOptions();
+case OPEN -> resources.getOpenOptions();
+case OPEN_DEFERRED -> resources.getDeferredOptions();
+}, directory.toString());
         try {
             integrity = new StoreIntegrity(storeId, directory, database, context);
             calls = new StoreCalls(database, integrity, directory, context.readHangs());
-            sizes = new StoreSizes(database, context.maintenance());
+            sizes = new StoreSizes(database, context.maintenance(), new CompactionDeferral(database, mode == OpenMode.OPEN_DEFERRED));
             loader = new RowLoader(database, context.compressor());
             writer = new StoreWriter(context, database, sizes, loader);
             folder = new RowFolder(database, context.compressor(), loader, writer);
@@ -67,7 +78,12 @@ final class RocksShardStore implements ShardStore {
     }
 
     @Override
-    public long getSizeBytes() {
+public void setCompactionDeferred(boolean isDeferred) {
+sizes.setCompactionDeferred(isDeferred);
+}
+
+@Override
+public long getSizeBytes() {
         return sizes.getSizeBytes();
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.disk.store.RocksShardStore.OpenMode;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
@@ -144,18 +145,18 @@ public final class StoreCatalog implements AutoCloseable {
         synchronized (getLock(storeId)) {
             checkNotOpen(storeId);
             Long revision = revisionsById.get(storeId);
-            return revision == null ? createStore(storeId) : openExistingStore(storeId, revision);
+            return revision == null ? createStore(storeId) : openExistingStore(storeId, revision, OpenMode.OPEN);
         }
     }
 
     /** Makes {@code sourceDirectory}, which is durable and has its format file, the store {@code storeId}. */
-    public ShardStore installStore(Path sourceDirectory, StoreId storeId) throws IOException {
+    public ShardStore installStore(Path sourceDirectory, StoreId storeId, boolean isCompactionDeferred) throws IOException {
         synchronized (getLock(storeId)) {
             checkNotOpen(storeId);
             long revision = revisionsById.getOrDefault(storeId, -1L) + 1;
             DurableFiles.renameFile(sourceDirectory, getPath(storeId, revision));
             addRevision(storeId, revision);
-            return openExistingStore(storeId, revision);
+            return openExistingStore(storeId, revision, isCompactionDeferred ? OpenMode.OPEN_DEFERRED : OpenMode.OPEN);
         }
     }
 
@@ -215,7 +216,7 @@ public final class StoreCatalog implements AutoCloseable {
         deleter.deleteIfExists(path);
         RocksShardStore store;
         try {
-            store = openInstance(storeId, DurableFiles.createDirectories(path), true);
+            store = openInstance(storeId, DurableFiles.createDirectories(path), OpenMode.CREATE);
         } catch (RocksDBException e) {
             throw RocksErrors.convertException(e, "create", path);
         }
@@ -229,14 +230,14 @@ public final class StoreCatalog implements AutoCloseable {
         return store;
     }
 
-    private ShardStore openExistingStore(StoreId storeId, long revision) throws IOException {
+    private ShardStore openExistingStore(StoreId storeId, long revision, OpenMode mode) throws IOException {
         Path path = getPath(storeId, revision);
         StoreDirectory storeDirectory = new StoreDirectory(path, verifier, classifier);
         context.readHangs().beginRead(path);
         try {
             storeDirectory.recoverMetadata();
             try {
-                return openInstance(storeId, path, false);
+                return openInstance(storeId, path, mode);
             } catch (RocksDBException e) {
                 throw storeDirectory.diagnoseOpenFailure(e);
             }
@@ -247,10 +248,10 @@ public final class StoreCatalog implements AutoCloseable {
         }
     }
 
-    private RocksShardStore openInstance(StoreId storeId, Path path, boolean isNew) throws RocksDBException {
+    private RocksShardStore openInstance(StoreId storeId, Path path, OpenMode mode) throws RocksDBException {
         deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
         RocksShardStore store =
-                new RocksShardStore(storeId, path, isNew, context, () -> openStoresById.remove(storeId));
+                new RocksShardStore(storeId, path, mode, context, () -> openStoresById.remove(storeId));
         openStoresById.put(storeId, store);
         context.maintenance().recordWrite(0);
         context.maintenance().schedulePurge();

@@ -74,7 +74,11 @@ final class StoreMaintenance implements AutoCloseable {
         memoryThread.requestDelayedRun(SIZE_UPDATE_DELAY);
     }
 
-    void scheduleCleanup() {
+    void requestUpdate() {
+memoryThread.requestRun();
+}
+
+void scheduleCleanup() {
         cleanupThread.requestDelayedRun(idleDelay);
     }
 

@@ -9,6 +9,7 @@ import org.rocksdb.RocksDBException;
 final class StoreSizes {
     private final RocksDB database;
     private final StoreMaintenance maintenance;
+private final CompactionDeferral deferral;
     private final AtomicBoolean isStale = new AtomicBoolean();
 
     /** The rows in all memtables, which a flush will write. */
@@ -18,9 +19,10 @@ final class StoreSizes {
     private volatile long sizeBytes;
     private volatile int backlog;
 
-    StoreSizes(RocksDB database, StoreMaintenance maintenance) {
+    StoreSizes(RocksDB database, StoreMaintenance maintenance, CompactionDeferral deferral) {
         this.database = database;
         this.maintenance = maintenance;
+this.deferral = deferral;
     }
 
     /** Returns the size of the table files and the memtables. */
@@ -51,7 +53,14 @@ final class StoreSizes {
         maintenance.addUnflushedBytes(-unflushedBytes.getAndSet(0));
     }
 
-    void markStale() {
+    void setCompactionDeferred(boolean isDeferred) {
+if (deferral.setRequested(isDeferred)) {
+markStale();
+maintenance.requestUpdate();
+}
+}
+
+void markStale() {
         isStale.set(true);
     }
 
@@ -78,6 +87,6 @@ final class StoreSizes {
             maintenance.recordWrite(0);
         }
         backlog = CompactionRate.computeBacklog(
-                Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0")), immutableCount);
+                deferral.updateState(Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"))), immutableCount);
     }
 }

@@ -238,7 +238,7 @@ class RocksShardStoreTest {
                     .findCheckpoint(location.checkpointId())
                     .directory();
             StoreDirectory.writeFormatFile(path);
-            ShardStore copy = fixture.catalog().installStore(path, new StoreId(0, moveId));
+            ShardStore copy = fixture.catalog().installStore(path, new StoreId(0, moveId), false);
             assertThat(copy.getAppliedSequence())
                     .isEqualTo(location.sequence())
                     .isGreaterThanOrEqualTo(earlierSequence);

@@ -208,7 +208,7 @@ class StoredValuesTest {
             }
             StoreDirectory.writeFormatFile(path);
             StoreSnapshot snapshot =
-                    fixture.catalog().installStore(path, STORE_ID).openSnapshot();
+                    fixture.catalog().installStore(path, STORE_ID, false).openSnapshot();
 
             assertThat(scanRows(snapshot, "F00000001", "F00000001z")).isEqualTo(Map.of("F00000001a", "\2x"));
             assertThat(scanRows(snapshot, "F00000002", "F00000004")).isEqualTo(Map.of("F00000003a", "\2y"));

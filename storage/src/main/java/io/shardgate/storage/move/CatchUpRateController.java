@@ -19,8 +19,8 @@ final class CatchUpRateController {
 
     private static final long LATENCY_MARGIN_NANOS = MILLISECOND / 2;
 
-    /** The compactions of an import follow it by seconds, so a faster increase would overshoot. */
-    private static final double INCREASE_FACTOR = 1.05;
+    /** The flushes of an import follow it with a delay, so a faster increase would overshoot. */
+private static final double INCREASE_FACTOR = 1.15;
 
     private static final double DECREASE_FACTOR = 1.5;
 

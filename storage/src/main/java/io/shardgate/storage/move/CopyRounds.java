@@ -9,8 +9,8 @@ import static io.shardgate.storage.runtime.NodeContext.SECOND;
  * <p>Each round must halve the backlog, so their number is logarithmic in the shard's size. See journal/copy-rounds.md.
  */
 final class CopyRounds {
-    /** Flushes and compactions leave about half of this many bytes of new files for each logged byte. */
-    private static final int CHECKPOINT_TO_BACKLOG_RATIO = 4;
+    /** While its compactions are deferred, the source writes about one byte of new files for each logged byte. */
+private static final int CHECKPOINT_TO_BACKLOG_RATIO = 2;
 
     /** Allows for an exporter whose store lags by seconds. */
     private static final long CHECKPOINT_TIMEOUT_NANOS = 10 * SECOND;

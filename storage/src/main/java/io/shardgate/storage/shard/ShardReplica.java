@@ -88,7 +88,14 @@ public final class ShardReplica {
         return isDamaged() ? 0 : handle.getStore().getCompactionBacklog();
     }
 
-    public long getSizeBytes() {
+    /** See {@link ShardStore#setCompactionDeferred}. */
+public void setCompactionDeferred(boolean isDeferred) {
+if (!isDamaged()) {
+handle.getStore().setCompactionDeferred(isDeferred);
+}
+}
+
+public long getSizeBytes() {
         return isDamaged() ? 0 : handle.getStore().getSizeBytes();
     }
 

@@ -61,7 +61,7 @@ for (int tick = 0; tick < 12; tick++) { controller.updateRate(createLatencies(1,
     }
 
     private void runTicks(Latencies latencies) {
-        for (int tick = 0; tick < 90; tick++) {
+        for (int tick = 0; tick < 30; tick++) {
             controller.updateRate(latencies, 5_000_000, false);
         }
     }
