@@ -32,8 +32,23 @@ The target's members write a replayed byte 4.6 times: zeros, log, flush and comp
 | Ingest the source's flushed files into the target's open store | Not built. The files must be pinned against compaction, their sequence numbers differ, and the caches and filters of an open replica would be stale |
 | **Copy a later checkpoint into the same directory** | Chosen. A resumed copy already keeps the tables that two checkpoints share, and members may already hold different checkpoints. So no stored state and no safety rule changes |
 
-A round also transfers the output of compactions, about two bytes for each logged one. It therefore runs only if the backlog is at most a quarter of the checkpoint, and only while each round halves
-the backlog. The change stream now starts at a sampled log index. Before, it read the pinned log from its beginning.
+A round runs only if the backlog is at most half of the checkpoint, and only while each round halves the backlog. The change stream now starts at a sampled log index. Before, it read the
+pinned log from its beginning.
+
+## Large writes on one disk
+
+Six members shared one virtual disk of a 32-core machine, at 8,000 writes/s. That disk took about 1,100 MB/s for four seconds. Then its mean request went from 1 to 3 ms, and it sustained
+430 to 730 MB/s of reads and writes. With 4 KB, the source alone needs 500 to 600: 113 for its log, and the rest for flushes and compactions. Each row is one run for each load, on cumulative changes.
+
+| Change | `4kb-move` | `large-write-moves` | `2kb-move` |
+|---|---|---|---|
+| Rounds, the deadline, and no `MoveLoadLimit` | The copy yielded to 50 MB/s, and took 14 s. The replay overloaded the disk: 1,230 errors | The same: 15 s, and 793 errors | |
+| The copy runs at five times the write rate while writes take under 20 ms; an abort if they stay slower (`SourceLoad`) | Aborted after 8 s without an error; slowest write 1.6 s | The same; 195 ms | A round of 3.9 s after a copy of 4.2 s; aborted in the catch-up |
+
+The guess that the load limit alone caused the aborts was thus wrong. In the last case the source's stores wrote 230 to 260 MB/s throughout, and the target's another 240 in the catch-up.
+
+Compactions of the source's store are wasted if the move completes, and their output enlarges each round. `CompactionDeferral` therefore stops them on both groups, until level 0 has 12 files. The target then
+compacts those files once, when the source's three members have stopped writing. The backlog and the write delay start 8 files later until it has.
 
 ## Every move ends
 

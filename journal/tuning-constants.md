@@ -266,7 +266,7 @@ A sender is slow if the receiver mostly waits for it during 5 s, and gets under 
 ### The catch-up
 
 The catch-up yields to the players. It slows down while either group's commits take more than about twice as long as before it, and
-never exceeds its last rate by more than 5% in 25 ms. It runs at twice the write rate or more, except in an *overload*: while the source's writes or the target's commits take over 20 ms
+never exceeds its last rate by more than 15% in 25 ms. It runs at twice the write rate or more, except in an *overload*: while the source's writes or the target's commits take over 20 ms
 and four times their usual latency, or while a store's compactions are behind. With writes above 16 MiB/s, an ordinary move then pauses. `--catch-up-rate` sets
 a fixed limit instead. If the backlog does not shrink for 20 s, or at the [deadline](copy-rounds.md#every-move-ends), the move aborts and names the shard's write rate.
 
