@@ -323,7 +323,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public ShardStore installCopy(CheckpointCopy copy, StoreId storeId) {
         Path directory = ((IncomingCopy) copy).takeDirectory();
-return callOperation("install " + storeId, () -> stores.installStore(directory, storeId, true));
+        return callOperation("install " + storeId, () -> stores.installStore(directory, storeId, true));
     }
 
     @Override

@@ -36,7 +36,7 @@ class SimulationTest {
     /** The rarest of these occurs in about 1% of the seeds, so the first ones can miss it. */
     private static final List<String> RARE_EVENTS = List.of(
             "move.handoff",
-"message.RequestSamples",
+            "message.RequestSamples",
             "shardgate_move_copy_rounds_total",
             "shardgate_router_transaction_queries_total",
             "recovery.halfDoneTrade",

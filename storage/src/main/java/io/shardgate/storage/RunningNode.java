@@ -1,6 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.storage.move.MoveCompactions;
 import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.BackupMessage;
@@ -50,6 +49,7 @@ import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
+import io.shardgate.storage.move.MoveCompactions;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.move.MoveMetrics;
 import io.shardgate.storage.recovery.ReceiptService;
@@ -401,8 +401,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         backup.handleTick();
         scrubber.handleTick(servingPrimary);
         exports.updateExports();
-MoveCompactions.updateStores(context, data);
-data.replicas().startApply();
+        MoveCompactions.updateStores(context, data);
+        data.replicas().startApply();
         data.compactor()
                 .compactLog(
                         Math.min(

@@ -64,10 +64,12 @@ public interface ShardStore {
     long getSizeBytes();
 
     /** Returns by how many level-0 files the flushes and compactions are behind. Does not block. */
-    default int getCompactionBacklog() { return 0; }
+    default int getCompactionBacklog() {
+        return 0;
+    }
 
-/** Postpones the automatic compactions until a call with false, or for a bounded number of flushes. Does not block. */
-default void setCompactionDeferred(boolean isDeferred) {}
+    /** Postpones the automatic compactions until a call with false, or for a bounded number of flushes. Does not block. */
+    default void setCompactionDeferred(boolean isDeferred) {}
 
     /** Closes the store without a flush. No other call is running or follows. */
     void closeStore();

@@ -92,7 +92,9 @@ public sealed interface MoveMessage extends Message {
             long minSequence,
 
             @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP)
-            boolean isProvisional, @Tag(1002) long minBytesPerSecond)
+            boolean isProvisional,
+
+            @Tag(1002) long minBytesPerSecond)
             implements MoveMessage {}
 
     /**
@@ -171,7 +173,10 @@ public sealed interface MoveMessage extends Message {
             @Tag(20) boolean isHandoffKnown,
 
             @Tag(value = 1000, level = FormatLevels.FILE_CATCH_UP)
-            String provisionalCheckpointId, @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP) boolean needsSamples)
+            String provisionalCheckpointId,
+
+            @Tag(value = 1001, level = FormatLevels.FILE_CATCH_UP)
+            boolean needsSamples)
             implements MoveMessage {}
 
     /**
@@ -194,7 +199,10 @@ public sealed interface MoveMessage extends Message {
      * @param isShardHot the switch waits for the end of that warm-up
      */
     @Tag(value = 1010, level = FormatLevels.FILE_CATCH_UP)
-    record RequestSamples(@Tag(15) MoveIdentity move, @Tag(3) List<byte[]> requests, @Tag(4) boolean isShardHot) implements MoveMessage {}
+    record RequestSamples(
+            @Tag(15) MoveIdentity move,
+            @Tag(3) List<byte[]> requests,
+            @Tag(4) boolean isShardHot) implements MoveMessage {}
 
     /**
      * Source primary or coordinator to the target: the handoff has committed.

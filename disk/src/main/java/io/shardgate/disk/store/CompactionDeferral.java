@@ -72,7 +72,8 @@ final class CompactionDeferral {
                     .build());
             state = nextState;
         } catch (RocksDBException e) {
-            LOGGER.warn("Cannot change the compactions of {} to state={}: {}", database.getName(), nextState, e.toString());
+            LOGGER.warn(
+                    "Cannot change the compactions of {} to state={}: {}", database.getName(), nextState, e.toString());
         }
     }
 }

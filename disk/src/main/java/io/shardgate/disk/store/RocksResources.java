@@ -51,7 +51,7 @@ final class RocksResources implements AutoCloseable {
     private final BackgroundRates rates;
     private final Options openOptions;
     private final Options createOptions;
-private final Options deferredOptions;
+    private final Options deferredOptions;
     private final Options inspectOptions;
     private final WriteOptions writeOptions;
     private final FlushOptions flushOptions;
@@ -95,9 +95,10 @@ private final Options deferredOptions;
         rates = new BackgroundRates(rateLimiter, fileManager);
         createOptions = registerReference(new Options(openOptions)).setCreateIfMissing(true);
         deferredOptions = registerReference(new Options(openOptions))
-.setDisableAutoCompactions(true)
-.setLevel0SlowdownWritesTrigger(CompactionDeferral.SLOWDOWN_FILE_COUNT + CompactionDeferral.EXTRA_FILE_COUNT);
-writeOptions = registerReference(new WriteOptions()).setDisableWAL(true);
+                .setDisableAutoCompactions(true)
+                .setLevel0SlowdownWritesTrigger(
+                        CompactionDeferral.SLOWDOWN_FILE_COUNT + CompactionDeferral.EXTRA_FILE_COUNT);
+        writeOptions = registerReference(new WriteOptions()).setDisableWAL(true);
         flushOptions =
                 registerReference(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
     }
@@ -164,11 +165,11 @@ writeOptions = registerReference(new WriteOptions()).setDisableWAL(true);
     }
 
     /** Returns the options of a store whose {@link CompactionDeferral} starts with its opening. */
-Options getDeferredOptions() {
-return deferredOptions;
-}
+    Options getDeferredOptions() {
+        return deferredOptions;
+    }
 
-Options getCreateOptions() {
+    Options getCreateOptions() {
         return createOptions;
     }
 

@@ -20,12 +20,12 @@ import org.rocksdb.WriteOptions;
 
 /** One shard in one RocksDB instance without a WAL. It opens and closes the instance, and passes each call to one part. */
 final class RocksShardStore implements ShardStore {
-enum OpenMode {
-CREATE,
-OPEN,
-/** See {@link ShardStore#setCompactionDeferred}. */
-OPEN_DEFERRED
-}
+    enum OpenMode {
+        CREATE,
+        OPEN,
+        /** See {@link ShardStore#setCompactionDeferred}. */
+        OPEN_DEFERRED
+    }
 
     private final StoreContext context;
     private final Runnable closeListener;
@@ -45,16 +45,18 @@ OPEN_DEFERRED
         this.context = context;
         this.closeListener = closeListener;
         RocksResources resources = context.resources();
-        database =
-                RocksDB.open(switch (mode) {
-case CREATE -> resources.getCreateOptions();
-case OPEN -> resources.getOpenOptions();
-case OPEN_DEFERRED -> resources.getDeferredOptions();
-}, directory.toString());
+        database = RocksDB.open(
+                switch (mode) {
+                    case CREATE -> resources.getCreateOptions();
+                    case OPEN -> resources.getOpenOptions();
+                    case OPEN_DEFERRED -> resources.getDeferredOptions();
+                },
+                directory.toString());
         try {
             integrity = new StoreIntegrity(storeId, directory, database, context);
             calls = new StoreCalls(database, integrity, directory, context.readHangs());
-            sizes = new StoreSizes(database, context.maintenance(), new CompactionDeferral(database, mode == OpenMode.OPEN_DEFERRED));
+            sizes = new StoreSizes(
+                    database, context.maintenance(), new CompactionDeferral(database, mode == OpenMode.OPEN_DEFERRED));
             loader = new RowLoader(database, context.compressor());
             writer = new StoreWriter(context, database, sizes, loader);
             folder = new RowFolder(database, context.compressor(), loader, writer);
@@ -78,12 +80,12 @@ case OPEN_DEFERRED -> resources.getDeferredOptions();
     }
 
     @Override
-public void setCompactionDeferred(boolean isDeferred) {
-sizes.setCompactionDeferred(isDeferred);
-}
+    public void setCompactionDeferred(boolean isDeferred) {
+        sizes.setCompactionDeferred(isDeferred);
+    }
 
-@Override
-public long getSizeBytes() {
+    @Override
+    public long getSizeBytes() {
         return sizes.getSizeBytes();
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.disk.store.RocksShardStore.OpenMode;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
@@ -9,6 +8,7 @@ import io.shardgate.core.row.RowCodec;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.SpaceReserve;
+import io.shardgate.disk.store.RocksShardStore.OpenMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -123,7 +123,8 @@ public final class StoreCatalog implements AutoCloseable {
     }
 
     /** Makes {@code sourceDirectory}, which is durable and has its format file, the store {@code storeId}. */
-    public ShardStore installStore(Path sourceDirectory, StoreId storeId, boolean isCompactionDeferred) throws IOException {
+    public ShardStore installStore(Path sourceDirectory, StoreId storeId, boolean isCompactionDeferred)
+            throws IOException {
         synchronized (getLock(storeId)) {
             checkNotOpen(storeId);
             long revision = revisionsById.getOrDefault(storeId, -1L) + 1;

@@ -75,10 +75,10 @@ final class StoreMaintenance implements AutoCloseable {
     }
 
     void requestUpdate() {
-memoryThread.requestRun();
-}
+        memoryThread.requestRun();
+    }
 
-void scheduleCleanup() {
+    void scheduleCleanup() {
         cleanupThread.requestDelayedRun(idleDelay);
     }
 

@@ -9,7 +9,7 @@ import org.rocksdb.RocksDBException;
 final class StoreSizes {
     private final RocksDB database;
     private final StoreMaintenance maintenance;
-private final CompactionDeferral deferral;
+    private final CompactionDeferral deferral;
     private final AtomicBoolean isStale = new AtomicBoolean();
 
     /** The rows in all memtables, which a flush will write. */
@@ -22,7 +22,7 @@ private final CompactionDeferral deferral;
     StoreSizes(RocksDB database, StoreMaintenance maintenance, CompactionDeferral deferral) {
         this.database = database;
         this.maintenance = maintenance;
-this.deferral = deferral;
+        this.deferral = deferral;
     }
 
     /** Returns the size of the table files and the memtables. */
@@ -54,13 +54,13 @@ this.deferral = deferral;
     }
 
     void setCompactionDeferred(boolean isDeferred) {
-if (deferral.setRequested(isDeferred)) {
-markStale();
-maintenance.requestUpdate();
-}
-}
+        if (deferral.setRequested(isDeferred)) {
+            markStale();
+            maintenance.requestUpdate();
+        }
+    }
 
-void markStale() {
+    void markStale() {
         isStale.set(true);
     }
 
@@ -87,6 +87,7 @@ void markStale() {
             maintenance.recordWrite(0);
         }
         backlog = CompactionRate.computeBacklog(
-                deferral.updateState(Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"))), immutableCount);
+                deferral.updateState(Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"))),
+                immutableCount);
     }
 }

@@ -80,7 +80,8 @@ class CompactionDeferralTest {
     private long countTables(String shardId) throws IOException {
         return listFiles(directory.resolve("stores"), ".sst").stream()
                 .filter(path -> path.toString().endsWith(".sst"))
-                .filter(path -> directory.resolve("stores").relativize(path).toString().matches("\\D*" + shardId + "\\D.*"))
+                .filter(path ->
+                        directory.resolve("stores").relativize(path).toString().matches("\\D*" + shardId + "\\D.*"))
                 .count();
     }
 }

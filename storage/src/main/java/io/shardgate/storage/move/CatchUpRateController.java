@@ -20,7 +20,7 @@ final class CatchUpRateController {
     private static final long LATENCY_MARGIN_NANOS = MILLISECOND / 2;
 
     /** The flushes of an import follow it with a delay, so a faster increase would overshoot. */
-private static final double INCREASE_FACTOR = 1.15;
+    private static final double INCREASE_FACTOR = 1.15;
 
     private static final double DECREASE_FACTOR = 1.5;
 
@@ -45,7 +45,8 @@ private static final double INCREASE_FACTOR = 1.15;
     void updateRate(Latencies recent, double writeBytesPerSecond, boolean isSourceOverloaded) {
         boolean isCongested = isCongested(recent.sourceCommitNanos, usual.sourceCommitNanos)
                 || isCongested(recent.targetCommitNanos, usual.targetCommitNanos);
-        boolean isOverloaded = isSourceOverloaded || SourceLoad.isSlow(recent.targetCommitNanos, usual.targetCommitNanos);
+        boolean isOverloaded =
+                isSourceOverloaded || SourceLoad.isSlow(recent.targetCommitNanos, usual.targetCommitNanos);
         if (isOverloaded && mayPause && writeBytesPerSecond > SourceLoad.HIGH_WRITE_BYTES_PER_SECOND) {
             bytesPerSecond = PAUSED_BYTES_PER_SECOND;
             return;

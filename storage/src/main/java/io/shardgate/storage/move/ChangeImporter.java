@@ -74,7 +74,7 @@ final class ChangeImporter {
             return;
         }
         if (nowNanos - nextBatchNanos >= 0) {
-            
+
             long byteCount = appendBatch(pacer.getBatchBytes());
             nextBatchNanos = nowNanos
                     + pacer.computeIntervalNanos(

@@ -92,7 +92,9 @@ final class CheckpointSelector {
                 checkpoint,
                 context.primary().pollSlowIntervalCount(),
                 offeredMinSequence,
-                isProvisional(backlogBytes), minBytesPerSecond); }
+                isProvisional(backlogBytes),
+                minBytesPerSecond);
+    }
 
     /** Requests a later checkpoint if the target has copied the current one, and a further round is worthwhile. */
     void handleProvisionalCopy(String checkpointId, long backlogBytes) {

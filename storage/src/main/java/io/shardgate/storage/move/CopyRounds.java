@@ -10,7 +10,7 @@ import static io.shardgate.storage.runtime.NodeContext.SECOND;
  */
 final class CopyRounds {
     /** While its compactions are deferred, the source writes about one byte of new files for each logged byte. */
-private static final int CHECKPOINT_TO_BACKLOG_RATIO = 2;
+    private static final int CHECKPOINT_TO_BACKLOG_RATIO = 2;
 
     /** Allows for an exporter whose store lags by seconds. */
     private static final long CHECKPOINT_TIMEOUT_NANOS = 10 * SECOND;

@@ -38,20 +38,20 @@ final class GroupCopy {
     private final MoveContext context;
     private final MovePlan plan;
     private final RemoteGroup source;
-private final long initialCommitNanos;
+    private final long initialCommitNanos;
     private final CopyRateController sourceRate;
     private final CopyRateController targetRate;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
     private long minSequence;
-private long minBytesPerSecond;
+    private long minBytesPerSecond;
     private boolean isOfferProvisional;
 
     GroupCopy(MoveContext context, MovePlan plan, RemoteGroup source) {
         this.context = context;
         this.plan = plan;
         this.source = source;
-this.initialCommitNanos = context.primary().getMedianCommitLatencyNanos();
+        this.initialCommitNanos = context.primary().getMedianCommitLatencyNanos();
         this.sourceRate = new CopyRateController(context.getNanoTime());
         this.targetRate = new CopyRateController(context.getNanoTime());
     }

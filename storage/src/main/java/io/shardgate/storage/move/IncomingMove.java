@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.message.MoveMessage.RequestSamples;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;
@@ -10,6 +9,7 @@ import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -60,7 +60,7 @@ final class IncomingMove {
     private final MoveSteps<Step> steps;
     private final GroupCopy copy;
     private final ChangeImporter importer;
-private final TargetWarmUp warmUp;
+    private final TargetWarmUp warmUp;
     private long streamId;
     private long importStartNanos;
     private boolean isHandoffKnown;
@@ -74,7 +74,7 @@ private final TargetWarmUp warmUp;
         this.source = new RemoteGroup(context, plan.source());
         this.copy = new GroupCopy(context, plan, source);
         this.importer = new ChangeImporter(context, shard);
-this.warmUp = new TargetWarmUp(context, this::mayWarmUp);
+        this.warmUp = new TargetWarmUp(context, this::mayWarmUp);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.importStartNanos = context.getNanoTime();
         this.streamId = context.primary().getRoute().term() << 24;
@@ -113,7 +113,7 @@ this.warmUp = new TargetWarmUp(context, this::mayWarmUp);
     void handleCommit() {
         importer.handleCommit();
         if (isImporting() && shard.getSequence() > reportedSequence) {
-            
+
             sendStatus(0);
         }
     }
@@ -158,10 +158,10 @@ this.warmUp = new TargetWarmUp(context, this::mayWarmUp);
     }
 
     void handleSamples(RequestSamples samples) {
-warmUp.handleSamples(samples);
-}
+        warmUp.handleSamples(samples);
+    }
 
-/** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
+    /** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
     void handleHandoff(HandoffNotice notice) {
         isHandoffKnown = true;
         if (isTakingWrites() && !shard.isDamaged() && importer.queueWrites(notice.finalWrites(), notice.sequence())) {
@@ -222,10 +222,14 @@ warmUp.handleSamples(samples);
                 blockingReason,
                 context.primary().getMedianCommitLatencyNanos(),
                 probeNanos,
-                mayWarmUp() && context.data().replicas().isPreloading(shard.getReplica()), isHandoffKnown, copy.getProvisionalCheckpointId(), warmUp.needsSamples()));
+                mayWarmUp() && context.data().replicas().isPreloading(shard.getReplica()),
+                isHandoffKnown,
+                copy.getProvisionalCheckpointId(),
+                warmUp.needsSamples()));
     }
 
-    private boolean mayWarmUp() { return isTakingWrites() && context.getNanoTime() - importStartNanos < MAX_WARM_UP_NANOS;
+    private boolean mayWarmUp() {
+        return isTakingWrites() && context.getNanoTime() - importStartNanos < MAX_WARM_UP_NANOS;
     }
 
     private boolean isImporting() {

@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
@@ -13,6 +12,7 @@ import io.shardgate.core.message.MoveMessage.ExportStart;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
@@ -182,7 +182,7 @@ public final class MoveManager implements ShardAccess {
             switch (message) {
                 case ChangeBatch batch -> incoming.handleChanges(sender, batch);
                 case RequestSamples samples -> incoming.handleSamples(samples);
-case MoveOffer offer -> incoming.handleOffer(sender, offer);
+                case MoveOffer offer -> incoming.handleOffer(sender, offer);
                 case CopyReply reply -> incoming.handleCopyReply(reply);
                 case HandoffNotice notice -> incoming.handleHandoff(notice);
                 case AbortNotice _ -> incoming.handleAbort();

@@ -1,13 +1,13 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.codec.FormatLevels;
-import io.shardgate.core.message.MoveMessage.RequestSamples;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
@@ -79,7 +79,7 @@ final class OutgoingMove {
     private final long initialMedianCommitNanos;
     private final SourceLoad load;
     private final RequestSampler sampler;
-private final WriteGate gate;
+    private final WriteGate gate;
     private final ConvergenceController convergence;
     private final BacklogEstimator backlog;
 
@@ -105,10 +105,12 @@ private final WriteGate gate;
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
-        this.load = new SourceLoad(context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), context.getNanoTime());
+        this.load = new SourceLoad(
+                context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), context.getNanoTime());
         boolean isOptional = isOptional();
         this.sampler = new RequestSampler(context.getNanoTime());
-this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional, sampler::recordWrite);
+        this.gate = context.requests()
+                .createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional, sampler::recordWrite);
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
         this.backlog = new BacklogEstimator(createBacklogSample());
         long nowNanos = context.getNanoTime();
@@ -134,14 +136,19 @@ this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!
         target.updateRoute(route);
     }
 
-    void handleTick() { backlog.recordSample(createBacklogSample());
-updateLoad();
+    void handleTick() {
+        backlog.recordSample(createBacklogSample());
+        updateLoad();
         if (stream != null) {
             stream.sendProbe();
-sendSamples(stream);
-requireNonNull(catchUpRate).updateRate(
-new CatchUpRateController.Latencies(context.primary().getMedianCommitLatencyNanos(), requireNonNull(status).medianCommitLatencyNanos()),
-(double) convergence.getWriteBytesPerSecond(), load.isOverloaded());
+            sendSamples(stream);
+            requireNonNull(catchUpRate)
+                    .updateRate(
+                            new CatchUpRateController.Latencies(
+                                    context.primary().getMedianCommitLatencyNanos(),
+                                    requireNonNull(status).medianCommitLatencyNanos()),
+                            (double) convergence.getWriteBytesPerSecond(),
+                            load.isOverloaded());
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
                     || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !isWarmingUp(status));
@@ -207,7 +214,7 @@ new CatchUpRateController.Latencies(context.primary().getMedianCommitLatencyNano
         status = newStatus;
 
         sampler.setEnabled(needsSamples(newStatus));
-target.recordContact(sender);
+        target.recordContact(sender);
         target.updateRoute(newStatus.target());
         importedSequence = Math.max(importedSequence, newStatus.committedSequence());
         recordProgress(newStatus);
@@ -314,13 +321,15 @@ target.recordContact(sender);
                 ? context.primary().getMedianCommitLatencyNanos()
                 : context.requests().getWriteLatency().getRecentNanos();
         load.updateLoad(
-                context.getNanoTime(), shard.getCommittedBytes(), writeNanos, context.data().replicas().areStoresBehind());
+                context.getNanoTime(),
+                shard.getCommittedBytes(),
+                writeNanos,
+                context.data().replicas().areStoresBehind());
     }
 
     private ChangeStream createStream(Peer sender, ImportStatus newStatus) {
         catchUpRate = new CatchUpRateController(
-                new CatchUpRateController.Latencies(
-                        initialMedianCommitNanos, newStatus.medianCommitLatencyNanos()),
+                new CatchUpRateController.Latencies(initialMedianCommitNanos, newStatus.medianCommitLatencyNanos()),
                 isOptional());
         long sequence = newStatus.receivedSequence();
         long fromIndex = Math.max(
@@ -356,11 +365,13 @@ target.recordContact(sender);
     private void sendSamples(ChangeStream currentStream) {
         List<byte[]> samples = sampler.pollSamples();
         if (!samples.isEmpty() && isUndecided()) {
-            currentStream.sendMessage(new RequestSamples(plan.getIdentity(), samples, sampler.isShardHot(context.getNanoTime())));
+            currentStream.sendMessage(
+                    new RequestSamples(plan.getIdentity(), samples, sampler.isShardHot(context.getNanoTime())));
         }
     }
 
-    private boolean isTargetReady(ImportStatus newStatus) { return !isWarmingUp(newStatus) && newStatus.blockingReason().isEmpty();
+    private boolean isTargetReady(ImportStatus newStatus) {
+        return !isWarmingUp(newStatus) && newStatus.blockingReason().isEmpty();
     }
 
     private boolean isSwitchOverdue() {
@@ -379,7 +390,8 @@ target.recordContact(sender);
 
     private void sendOffer() {
         checkpointSelector.requestCheckpoint();
-        target.sendMessage(checkpointSelector.createOffer(estimateCheckpointBacklogBytes(), load.getMinCopyBytesPerSecond()));
+        target.sendMessage(
+                checkpointSelector.createOffer(estimateCheckpointBacklogBytes(), load.getMinCopyBytesPerSecond()));
     }
 
     private void recordProgress(ImportStatus newStatus) {

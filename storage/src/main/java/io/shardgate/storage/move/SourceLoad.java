@@ -56,9 +56,11 @@ final class SourceLoad {
         }
         long windowNanos = Math.max(elapsedNanos, Math.min(nowNanos - startNanos, RATE_WINDOW_NANOS));
         writeBytesPerSecond +=
-                ((double) (writtenBytes - lastWrittenBytes) * SECOND - writeBytesPerSecond * elapsedNanos) / windowNanos;
+                ((double) (writtenBytes - lastWrittenBytes) * SECOND - writeBytesPerSecond * elapsedNanos)
+                        / windowNanos;
         // Without a write, the latency is outdated, unless the stores have stopped the writes.
-        boolean areWritesSlow = isSlow(writeNanos, usualWriteNanos) && (writtenBytes > lastWrittenBytes || areStoresBehind);
+        boolean areWritesSlow =
+                isSlow(writeNanos, usualWriteNanos) && (writtenBytes > lastWrittenBytes || areStoresBehind);
         lastUpdateNanos = nowNanos;
         lastWrittenBytes = writtenBytes;
         // An overload can lower the write rate, which must not end its period.
@@ -82,6 +84,7 @@ final class SourceLoad {
 
     /** Returns whether yielding has not relieved the source of a shard with a high write rate. */
     boolean isOverloadPersistent() {
-        return slowPeriodNanos > Math.max(MIN_SLOW_PERIOD_NANOS, (lastUpdateNanos - startNanos) / AGE_TO_SLOW_PERIOD_RATIO);
+        return slowPeriodNanos
+                > Math.max(MIN_SLOW_PERIOD_NANOS, (lastUpdateNanos - startNanos) / AGE_TO_SLOW_PERIOD_RATIO);
     }
 }

@@ -1,7 +1,5 @@
 package io.shardgate.storage.move;
 
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the target's primary execute copies of the shard's writes until their latency is steady, so that the first writes
@@ -67,7 +67,7 @@ final class TargetWarmUp {
     }
 
     private final MoveContext context;
-private final BooleanSupplier mayRun;
+    private final BooleanSupplier mayRun;
     private final ArrayDeque<Client> idleClients = new ArrayDeque<>();
     private final ArrayDeque<byte[]> queuedSamples = new ArrayDeque<>();
 
@@ -80,14 +80,17 @@ private final BooleanSupplier mayRun;
     private long previousWindowLatencyNanos = Long.MAX_VALUE;
     private boolean isSteady;
 
-    TargetWarmUp(MoveContext context, BooleanSupplier mayRun) { this.context = context; this.mayRun = mayRun;
+    TargetWarmUp(MoveContext context, BooleanSupplier mayRun) {
+        this.context = context;
+        this.mayRun = mayRun;
         for (int index = 0; index < CLIENT_COUNT; index++) {
             idleClients.add(new Client());
         }
     }
 
     boolean needsSamples() {
-        return !isSteady && mayRun.getAsBoolean(); }
+        return !isSteady && mayRun.getAsBoolean();
+    }
 
     void handleSamples(RequestSamples message) {
         for (byte[] sample : message.requests()) {
@@ -111,12 +114,13 @@ private final BooleanSupplier mayRun;
     }
 
     /** The latency is steady before the compilation too, so it cannot show that. */
-private boolean isCodeCompiled() {
-        return context.requests().getExecutedWriteCount() >= getWarmUpWriteCount(); }
+    private boolean isCodeCompiled() {
+        return context.requests().getExecutedWriteCount() >= getWarmUpWriteCount();
+    }
 
-private int getWarmUpWriteCount() {
-return context.node().settings().getWarmUpWriteCount();
-}
+    private int getWarmUpWriteCount() {
+        return context.node().settings().getWarmUpWriteCount();
+    }
 
     private void recordLatency(long latencyNanos) {
         if (!isCodeCompiled()) {
@@ -137,6 +141,7 @@ return context.node().settings().getWarmUpWriteCount();
         boolean isPermanent = RequestIds.findTimeMillis(original).isEmpty();
         byte[] requestId = Arrays.copyOf(original, original.length + (isPermanent ? 1 : 0));
         requestId[requestId.length - 1] = (byte) (requestId[requestId.length - 1] == '0' ? '1' : '0');
-        return new DataRequest(0, 0, request.shardId(), 0, 0, DataMessage.NO_SEQUENCE, false, requestId, request.arguments());
+        return new DataRequest(
+                0, 0, request.shardId(), 0, 0, DataMessage.NO_SEQUENCE, false, requestId, request.arguments());
     }
 }

@@ -1,7 +1,5 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.storage.state.ShardPhase;
-import java.util.function.Consumer;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +17,6 @@ import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
-import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.call.DuplicateRequests;
@@ -33,7 +30,6 @@ import io.shardgate.storage.request.queue.HeldCalls;
 import io.shardgate.storage.request.queue.LargeWriteWindow;
 import io.shardgate.storage.request.queue.LargeWriteWindow.Backlog;
 import io.shardgate.storage.request.queue.ReadConfirmations;
-import io.shardgate.storage.request.queue.SizeClass;
 import io.shardgate.storage.request.queue.WorkerQueues;
 import io.shardgate.storage.request.read.AnnouncedFloors;
 import io.shardgate.storage.request.read.ExpiredReads;
@@ -55,10 +51,12 @@ import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -196,7 +194,7 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
         } else if (call.isWrite()) {
             executedWriteCount++;
-ages.recordWrite(call);
+            ages.recordWrite(call);
             plainWrites.recordArrival(call);
             call.needsResend = !transitGuard.admitWrite(call);
             writeFlows.recordRequest(StorageRequest.getClientFlowId(request.flowId()));
@@ -270,8 +268,10 @@ ages.recordWrite(call);
     }
 
     /** {@code writeListener} gets each small write once. */
-public WriteGate createGate(long maxThrottleWaitNanos, boolean mayRefuseWrites, Consumer<DataRequest> writeListener) {
-        return new WriteGate(context, responder, this::dispatchCall, maxThrottleWaitNanos, mayRefuseWrites, writeListener);
+    public WriteGate createGate(
+            long maxThrottleWaitNanos, boolean mayRefuseWrites, Consumer<DataRequest> writeListener) {
+        return new WriteGate(
+                context, responder, this::dispatchCall, maxThrottleWaitNanos, mayRefuseWrites, writeListener);
     }
 
     /** Makes new writes wait for a planned change of primary. A repeated call does not extend the wait. */
@@ -421,7 +421,8 @@ public WriteGate createGate(long maxThrottleWaitNanos, boolean mayRefuseWrites, 
                 responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
             }
             return;
-        } else if (current == null) { applyDecision(call, rules.decideWriteOnNonPrimary(call, shard));
+        } else if (current == null) {
+            applyDecision(call, rules.decideWriteOnNonPrimary(call, shard));
             return;
         }
         boolean isActivating = current.access().isActivating(call.getShardId());

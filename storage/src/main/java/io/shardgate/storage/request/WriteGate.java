@@ -31,7 +31,7 @@ public final class WriteGate {
     private final Consumer<StorageRequest> dispatcher;
     private final long maxThrottleWaitNanos;
     private final boolean mayRefuseWrites;
-private final Consumer<DataRequest> writeListener;
+    private final Consumer<DataRequest> writeListener;
     private final CoalescedTask releaseTask;
     private final ArrayDeque<StorageRequest> queuedCalls = new ArrayDeque<>();
     private final ThrottledWrites throttledWrites = new ThrottledWrites();
@@ -48,13 +48,14 @@ private final Consumer<DataRequest> writeListener;
             Responder responder,
             Consumer<StorageRequest> dispatcher,
             long maxThrottleWaitNanos,
-            boolean mayRefuseWrites, Consumer<DataRequest> writeListener) {
+            boolean mayRefuseWrites,
+            Consumer<DataRequest> writeListener) {
         this.context = context;
         this.responder = responder;
         this.dispatcher = dispatcher;
         this.maxThrottleWaitNanos = maxThrottleWaitNanos;
         this.mayRefuseWrites = mayRefuseWrites;
-this.writeListener = writeListener;
+        this.writeListener = writeListener;
         this.releaseTask = new CoalescedTask(context.environment(), this::releaseCalls);
         this.nextAdmissionNanos = context.getNanoTime();
     }
@@ -94,9 +95,9 @@ this.writeListener = writeListener;
     /** Returns true if the write may execute now. Otherwise it has been queued or refused. */
     boolean admitCall(StorageRequest call, boolean isLarge, long uncommittedBytes) {
         if (!call.isAdmitted && !isLarge) {
-writeListener.accept(call.request);
-}
-// Throttling a resolution would only prolong its locks.
+            writeListener.accept(call.request);
+        }
+        // Throttling a resolution would only prolong its locks.
         call.isAdmitted |= call.getWriteRequest().isResolution();
         long nowNanos = context.getNanoTime();
         if (state == State.SWITCHING && (isLarge || uncommittedBytes > MAX_SWITCH_UNCOMMITTED_BYTES)) {

@@ -45,9 +45,10 @@ public final class CopyRateController {
         double measuredBytesPerSecond = (double) (copiedBytes - lastCopiedBytes) * SECOND / elapsedNanos;
         double factor = StrictMath.pow(INCREASE_FACTOR, fastCount) * StrictMath.pow(DECREASE_FACTOR, slowCount);
         // A limit far above the measured rate would need many steps to have an effect. A copy that waits
-// for its checkpoint or its sender still recovers its initial limit.
-        double maxRate = Math.max((double) Math.max(bytesPerSecond, INITIAL_BYTES_PER_SECOND), 2 * measuredBytesPerSecond);
-setRate(Math.min(bytesPerSecond * factor, maxRate));
+        // for its checkpoint or its sender still recovers its initial limit.
+        double maxRate =
+                Math.max((double) Math.max(bytesPerSecond, INITIAL_BYTES_PER_SECOND), 2 * measuredBytesPerSecond);
+        setRate(Math.min(bytesPerSecond * factor, maxRate));
         lastUpdateNanos = nowNanos;
         lastCopiedBytes = copiedBytes;
         lastSlowIntervalCount = slowIntervalCount;

@@ -89,13 +89,13 @@ public final class ShardReplica {
     }
 
     /** See {@link ShardStore#setCompactionDeferred}. */
-public void setCompactionDeferred(boolean isDeferred) {
-if (!isDamaged()) {
-handle.getStore().setCompactionDeferred(isDeferred);
-}
-}
+    public void setCompactionDeferred(boolean isDeferred) {
+        if (!isDamaged()) {
+            handle.getStore().setCompactionDeferred(isDeferred);
+        }
+    }
 
-public long getSizeBytes() {
+    public long getSizeBytes() {
         return isDamaged() ? 0 : handle.getStore().getSizeBytes();
     }
 

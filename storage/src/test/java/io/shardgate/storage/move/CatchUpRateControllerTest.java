@@ -33,8 +33,12 @@ class CatchUpRateControllerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, true", "41, false"}) void overloadOfEitherGroupLowersTheRateToItsMinimum(long targetMillis, boolean isSourceOverloaded) { runTicks(USUAL);
-for (int tick = 0; tick < 12; tick++) { controller.updateRate(createLatencies(1, targetMillis), 5_000_000, isSourceOverloaded); }
+    @CsvSource({"10, true", "41, false"})
+    void overloadOfEitherGroupLowersTheRateToItsMinimum(long targetMillis, boolean isSourceOverloaded) {
+        runTicks(USUAL);
+        for (int tick = 0; tick < 12; tick++) {
+            controller.updateRate(createLatencies(1, targetMillis), 5_000_000, isSourceOverloaded);
+        }
         assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
     }
 
@@ -66,6 +70,7 @@ for (int tick = 0; tick < 12; tick++) { controller.updateRate(createLatencies(1,
         }
     }
 
-    private static Latencies createLatencies(long sourceMillis, long targetMillis) { return new Latencies(sourceMillis * MILLISECOND, targetMillis * MILLISECOND);
+    private static Latencies createLatencies(long sourceMillis, long targetMillis) {
+        return new Latencies(sourceMillis * MILLISECOND, targetMillis * MILLISECOND);
     }
 }

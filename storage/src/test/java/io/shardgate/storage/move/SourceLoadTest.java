@@ -43,15 +43,16 @@ class SourceLoadTest {
     void overloadPersistsAlthoughItStopsTheWrites() {
         runTicks(100, HIGH_RATE, 100);
         load.updateLoad(nowNanos + 10_000 * MILLISECOND, writtenBytes, 100 * MILLISECOND, true);
-assertThat(load.isOverloadPersistent()).isTrue(); }
+        assertThat(load.isOverloadPersistent()).isTrue();
+    }
 
-@Test
-void idleShardIsNotOverloadedAfterSlowWrites() {
-runTicks(100, HIGH_RATE, 100);
-runTicks(2_000, 0, 100);
-assertThat(load.isOverloaded()).isFalse();
-assertThat(load.isOverloadPersistent()).isFalse();
-}
+    @Test
+    void idleShardIsNotOverloadedAfterSlowWrites() {
+        runTicks(100, HIGH_RATE, 100);
+        runTicks(2_000, 0, 100);
+        assertThat(load.isOverloaded()).isFalse();
+        assertThat(load.isOverloadPersistent()).isFalse();
+    }
 
     @Test
     void longMoveToleratesALongerOverload() {

@@ -30,7 +30,7 @@ public final class WriteExecutor {
     private final MemberData data;
     private final PendingReplies pendingReplies;
     private final WriteAppender appender;
-private final WriteRehearsals rehearsals;
+    private final WriteRehearsals rehearsals;
     private final RequestIdClock clock;
     private final ExpiryClock expiryClock;
     /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
@@ -40,7 +40,7 @@ private final WriteRehearsals rehearsals;
         this.context = context;
         this.data = data;
         this.pendingReplies = pendingReplies;
-rehearsals = new WriteRehearsals(context);
+        rehearsals = new WriteRehearsals(context);
         expiryClock = new ExpiryClock(primary.getGroupClock());
         appender = new WriteAppender(primary, context.metrics(), context.node().space(), expiryClock);
         clock = new RequestIdClock(context.node(), primary.getGroupClock(), expiryClock);

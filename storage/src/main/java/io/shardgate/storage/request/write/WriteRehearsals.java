@@ -1,15 +1,14 @@
 package io.shardgate.storage.request.write;
 
-import io.shardgate.protocol.RespWriter;
-import org.jspecify.annotations.Nullable;
-import io.shardgate.core.row.RecordReader;
 import io.shardgate.commands.WriteRequest;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.idempotency.TimeBounds;
-import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.protocol.RespWriter;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.CacheMissException;
 import io.shardgate.storage.shard.ShardReplica;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the writes that warm the target of a move up, so that their code is compiled and their rows are cached. It has
@@ -21,7 +20,7 @@ final class WriteRehearsals {
 
     private static final byte[] NO_RESULT = RespWriter.encodeError("ERR the write was not rehearsed");
 
-private final WriteContext context;
+    private final WriteContext context;
     private int writeCount;
 
     WriteRehearsals(WriteContext context) {
@@ -34,17 +33,22 @@ private final WriteContext context;
         SpeculativeResult speculative = call.operation == null ? null : call.operation.getResult();
         if (speculative != null) {
             boolean _ = speculative.isValidIn(replica);
-discardResult(call, replica, speculative.result());
+            discardResult(call, replica, speculative.result());
         } else if (context.isLarge(call) || request.findIncompleteValue() != null || request.findCommitType() != null) {
             discardResult(call, replica, null);
         } else if (writeCount++ % WRITES_PER_FORCED_WORKER == 0) {
             executeOnWorker(call, replica, time, null);
-        } else { try {
+        } else {
+            try {
                 discardResult(call, replica, context.engine().executeWrite(reader, request, time));
             } catch (CacheMissException miss) {
-                executeOnWorker(call, replica, time, miss); } } }
+                executeOnWorker(call, replica, time, miss);
+            }
+        }
+    }
 
-    private void executeOnWorker(WriteCall call, ShardReplica replica, TimeBounds time, @Nullable CacheMissException miss) {
+    private void executeOnWorker(
+            WriteCall call, ShardReplica replica, TimeBounds time, @Nullable CacheMissException miss) {
         call.operation = new WriteOperation(context.withLocks(new WriteLocks(context.responder())), call);
         call.operation.executeOnWorker(replica, time, miss);
     }
@@ -55,7 +59,8 @@ discardResult(call, replica, speculative.result());
             return;
         }
         WriteResult result = executed.rebaseResult(replica.getAppendedSequence() + 1);
-        byte[] _ = new ShardWrite(call.getShardId(), result.sequence(), result.changes()).encodePayload(ShardWrite.NO_TIME);
+        byte[] _ = new ShardWrite(call.getShardId(), result.sequence(), result.changes())
+                .encodePayload(ShardWrite.NO_TIME);
         context.responder().sendReply(call, result.reply(), result.sequence(), false);
     }
 }
