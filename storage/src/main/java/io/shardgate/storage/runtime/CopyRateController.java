@@ -44,10 +44,10 @@ public final class CopyRateController {
         int fastCount = Math.clamp(elapsedNanos / INTERVAL_NANOS - slowCount, 0, MAX_INTERVALS_PER_UPDATE);
         double measuredBytesPerSecond = (double) (copiedBytes - lastCopiedBytes) * SECOND / elapsedNanos;
         double factor = StrictMath.pow(INCREASE_FACTOR, fastCount) * StrictMath.pow(DECREASE_FACTOR, slowCount);
-        // A limit far above the measured rate would need many steps to have an effect. A copy that waits
-        // for its checkpoint or its sender still recovers its initial limit.
-        double maxRate =
-                Math.max((double) Math.max(bytesPerSecond, INITIAL_BYTES_PER_SECOND), 2 * measuredBytesPerSecond);
+        // A limit far above the measured rate would need many steps to have an effect. But a copy that waits for its
+        // checkpoint or its sender recovers from a few slow intervals.
+        long restingRate = bytesPerSecond > INITIAL_BYTES_PER_SECOND / 2 ? INITIAL_BYTES_PER_SECOND : 0;
+        double maxRate = Math.max((double) Math.max(bytesPerSecond, restingRate), 2 * measuredBytesPerSecond);
         setRate(Math.min(bytesPerSecond * factor, maxRate));
         lastUpdateNanos = nowNanos;
         lastCopiedBytes = copiedBytes;
