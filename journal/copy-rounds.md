@@ -10,15 +10,17 @@
 
 ## The copy
 
-A relay keeps the chunks that its receiver has yet to request, and the writer computes each table's CRC32C as it writes. A device that stores other bytes than it was given
-is now found by a block's checksum or by the scrub, as for every flush and compaction, which were never read back either.
+A relay keeps the chunks that its receiver has yet to request, which saves up to two of the six reads.
+
+Verifying each table's CRC32C as it was written, instead of reading it back, saved three more (commit 15d63207). **It was reverted**: a copy onto a device that cannot return the bytes then completes,
+which `PersistentErrorTest` forbids, and the source deletes its stores soon afterwards.
 
 A chain of four nodes in one process copied 480 MB without a limit, on 4 cores of a machine with a load average of 56:
 
 | | Bytes read for each copied byte | MB/s of the last two runs | Core-seconds for each GB |
 |---|---|---|---|
 | Before | 6.0 | 187, 168 | 9.2, 10.4 |
-| After, with a profiler | 1.5 to 1.9 | 216, 215 | 10.6, 11.0 |
+| Both changes, with a profiler | 1.5 to 1.9 | 216, 215 | 10.6, 11.0 |
 
 The CPU time did not fall. Direct reads cost little of it; the profile of the transfer loops has 32% in socket calls, 34% in three copies of each chunk between
 Netty's buffers and ours, and 9% in Netty's pool, which frees and zeroes its arenas. Passing the aligned buffers to the channel would save up to a third, and was not built.

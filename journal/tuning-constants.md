@@ -250,7 +250,7 @@ The **copy rate** starts at 150 MB/s, and stays between 32 MB/s and 1 GB/s. `--c
 - Latency that persists at the minimum rate becomes the new baseline.
 
 The files go from a source follower to one target follower, then to the other, and then to the target's primary. Each member relays a chunk
-from memory once it has written it, at up to 1.25 times the rate, and verifies each table file in transit. All three install the copy when none needs a relay,
+from memory once it has written it, at up to 1.25 times the rate, and verifies each file from its own disk. All three install the copy when none needs a relay,
 unless a [further round](copy-rounds.md) follows.
 
 | Event | Reaction |

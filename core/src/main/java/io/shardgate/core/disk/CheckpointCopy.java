@@ -8,7 +8,7 @@ import io.shardgate.core.topology.CheckpointLocation;
  */
 public interface CheckpointCopy {
     /**
-     * {@code COMPLETED}: every file is durable, and its received bytes matched the checksums of its original writer.
+     * {@code COMPLETED}: every file was read back from the device, and matched the checksums of its original writer.
      * {@code FAILED}: the sender is unreachable, stalled for seconds, lacks the checkpoint or sent damaged data.
      */
     enum State {

@@ -18,7 +18,9 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDB;
@@ -27,6 +29,7 @@ import org.rocksdb.SstFileReader;
 
 /** The checkpoints that a node serves, and the verification of checkpoint files. Thread-safe. */
 public final class Checkpoints {
+    private static final int VERIFICATION_STEP_BYTES = 1 << 20;
 
     /** {@code damageListener} passes the description of a damaged file to the store of the checkpoint. */
     public record ServedCheckpoint(Path directory, List<CheckpointFile> files, Consumer<String> damageListener) {}
@@ -92,20 +95,35 @@ public final class Checkpoints {
         }
     }
 
-    /** Reads a received file back, and throws {@link DamagedFileException} if it is damaged. */
-    public void verifyFile(Path directory, CheckpointFile file) throws IOException {
-        verifier.verifyFile(directory, file);
-    }
-
     /**
-     * Loads the index and the filter of a verified table file into the shared block cache, where the store later finds
-     * them: a cache key derives from the file's content, not its path.
+     * Verifies a received file, and throws {@link DamagedFileException} if it is damaged. It then loads a table file's
+     * index and filter into the shared block cache, where the store later finds them: a cache key derives from the
+     * file's content, not its path.
+     *
+     * @param progressListener gets the number of verified bytes before each step, and may block to limit the rate
      */
-    public void loadTableMetadata(Path path) throws IOException {
-        try (SstFileReader reader = new SstFileReader(resources.getInspectOptions())) {
-            reader.open(path.toString());
-        } catch (RocksDBException e) {
-            throw RocksErrors.convertException(e, "load", path);
+    public void verifyFile(Path directory, CheckpointFile file, LongConsumer progressListener) throws IOException {
+        if (file.hasChecksum()) {
+            CRC32C checksum = new CRC32C();
+            for (long offset = 0; offset < file.byteCount(); offset += VERIFICATION_STEP_BYTES) {
+                progressListener.accept(offset);
+                verifier.verifyRange(
+                        directory,
+                        file,
+                        offset,
+                        Math.min(offset + VERIFICATION_STEP_BYTES, file.byteCount()),
+                        checksum);
+            }
+        } else {
+            verifier.verifyFile(directory, file);
+        }
+        if (file.name().endsWith(FileVerifier.TABLE_SUFFIX)) {
+            Path path = directory.resolve(file.name());
+            try (SstFileReader reader = new SstFileReader(resources.getInspectOptions())) {
+                reader.open(path.toString());
+            } catch (RocksDBException e) {
+                throw RocksErrors.convertException(e, "load", path);
+            }
         }
     }
 

@@ -22,16 +22,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls one checkpoint from one sender, on the transfer service's thread. Every change of the directory runs on the LOG
- * lane. A table file is verified in transit; any other is read back on the WRITE lane while the next one arrives.
+ * Pulls one checkpoint from one sender, on the transfer service's thread. Every change of the directory runs on the LOG lane. Each
+ * complete file is read back on the WRITE lane while the next one arrives.
  */
 final class CopyReceiver {
     private static final Pattern FILE_NAME_PATTERN = Pattern.compile("CURRENT|MANIFEST-[0-9]{1,20}|[0-9]{1,20}\\.sst");
+    private static final int VERIFICATION_RATE_FACTOR = 3;
+    private static final long MIN_VERIFICATION_BYTES_PER_SECOND = 200_000_000;
 
     private final Environment environment;
     private final Checkpoints checkpoints;
@@ -41,7 +45,7 @@ final class CopyReceiver {
     private final CopyWriter writer;
     private final ChunkFetcher fetcher;
     private final Runnable progressListener;
-    private final RelayCache relayCache = new RelayCache();
+private final RelayCache relayCache = new RelayCache();
 
     /** The indexes of the written files that await verification. The first one is being verified. */
     private final ArrayDeque<Integer> unverifiedIndexes = new ArrayDeque<>();
@@ -136,7 +140,7 @@ final class CopyReceiver {
             if (file.isWritten() && !file.isVerified) {
                 runStep(
                         WorkerLane.WRITE,
-                        () -> verifyFile(file.description, false),
+                        () -> verifyFile(file.description),
                         _ -> {
                             file.writtenBytes = 0;
                             verifyKeptFiles();
@@ -151,8 +155,7 @@ final class CopyReceiver {
         servedFiles = new ServedFiles(
                 writer.getDirectory(),
                 files.stream().map(file -> file.description).toList(),
-                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes,
-                relayCache);
+                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes, relayCache);
         fetcher.startFetching(files);
         progressListener.run();
     }
@@ -161,7 +164,7 @@ final class CopyReceiver {
         ReceivedFile file = files.get(chunk.fileIndex());
         int byteCount = chunk.data().remaining();
         environment.runBlocking(WorkerLane.LOG, () -> runTask(() -> writer.writeChunk(file, chunk.data())), failure -> {
-            failure.ifPresent(cause -> rejectFile(chunk.fileIndex(), cause));
+            failure.ifPresent(this::failCopy);
             if (!copy.isRunning()) {
                 ChunkBuffers.releaseBuffer(chunk.data());
             } else {
@@ -186,8 +189,14 @@ final class CopyReceiver {
     private void verifyNextFile() {
         int fileIndex = unverifiedIndexes.element();
         ReceivedFile file = files.get(fileIndex);
-        FileTask verification = () -> verifyFile(file.description, file.description.hasChecksum());
-        runStep(WorkerLane.WRITE, verification, cause -> rejectFile(fileIndex, cause), () -> {
+        Consumer<Exception> failureHandler = cause -> {
+            file.isRejected = true;
+            if (cause instanceof DamagedFileException) {
+                fetcher.sendMessage(new CorruptFileReport(copy.getCopyId(), location.checkpointId(), fileIndex));
+            }
+            failCopy(cause);
+        };
+        runStep(WorkerLane.WRITE, () -> verifyFile(file.description), failureHandler, () -> {
             file.isVerified = true;
             unverifiedIndexes.remove();
             if (!unverifiedIndexes.isEmpty()) {
@@ -198,21 +207,17 @@ final class CopyReceiver {
         });
     }
 
-    private void verifyFile(CheckpointFile file, boolean isVerifiedInTransit) throws IOException {
-        if (!isVerifiedInTransit) {
-            checkpoints.verifyFile(writer.getDirectory(), file);
-        }
-        if (file.isTable()) {
-            checkpoints.loadTableMetadata(writer.getDirectory().resolve(file.name()));
-        }
-    }
-
-    private void rejectFile(int fileIndex, Exception cause) {
-        files.get(fileIndex).isRejected = true;
-        if (cause instanceof DamagedFileException) {
-            fetcher.sendMessage(new CorruptFileReport(copy.getCopyId(), location.checkpointId(), fileIndex));
-        }
-        failCopy(cause);
+    /** Paces the reads, unless the copy waits only for them. */
+    private void verifyFile(CheckpointFile file) throws IOException {
+        long startNanos = System.nanoTime();
+        checkpoints.verifyFile(writer.getDirectory(), file, verifiedBytes -> {
+            if (copy.isRunning() && copy.getBytesPerSecond() > 0 && copy.getCopiedBytes() < location.byteCount()) {
+                long bytesPerSecond = Math.max(
+                        MIN_VERIFICATION_BYTES_PER_SECOND, VERIFICATION_RATE_FACTOR * copy.getBytesPerSecond());
+                LockSupport.parkNanos(
+                        startNanos + TimeUnit.SECONDS.toNanos(verifiedBytes) / bytesPerSecond - System.nanoTime());
+            }
+        });
     }
 
     private void finishDirectory() throws IOException {

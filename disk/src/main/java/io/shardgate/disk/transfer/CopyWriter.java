@@ -6,7 +6,6 @@ import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileAllocator;
-import io.shardgate.disk.store.DamagedFileException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -70,20 +69,15 @@ final class CopyWriter {
                 .toList();
     }
 
-    /**
-     * Appends {@code data}, a buffer that is aligned for direct I/O, and consumes none of it. After its last chunk, the
-     * file is durable and has matched its checksum, if it has one. Its name is not durable.
-     */
+    /** Appends {@code data}, an aligned buffer, and consumes none of it. The file is durable after its last chunk, but its name is not. */
     void writeChunk(ReceivedFile file, ByteBuffer data) throws IOException {
         long offset = file.writtenBytes;
         long endOffset = offset + data.remaining();
         try {
             FileChannel output = channel != null ? channel : openFile(file);
             channel = output;
-            file.checksum.update(data.duplicate());
             DurableFiles.writeFully(output, data.duplicate().limit((int) DirectIo.alignUp(data.limit())), offset);
             if (endOffset == file.description.byteCount()) {
-                verifyChecksum(file);
                 output.truncate(endOffset);
                 output.force(false);
                 closeChannel();
@@ -100,17 +94,9 @@ final class CopyWriter {
         storage.deleter().deleteIfExists(directory);
     }
 
-    private static void verifyChecksum(ReceivedFile file) throws DamagedFileException {
-        int checksum = (int) file.checksum.getValue();
-        if (file.description.hasChecksum() && checksum != file.description.checksum()) {
-            throw new DamagedFileException("received checksum=" + checksum + " for " + file.description);
-        }
-    }
-
     private FileChannel openFile(ReceivedFile file) throws IOException {
         Path path = directory.resolve(file.description.name());
         if (file.writtenBytes == 0) {
-            file.checksum.reset();
             Files.deleteIfExists(path);
             try (RandomAccessFile newFile = new RandomAccessFile(path.toFile(), "rw")) {
                 // The further byte marks the file as incomplete for a restart.

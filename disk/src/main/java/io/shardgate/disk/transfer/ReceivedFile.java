@@ -1,7 +1,6 @@
 package io.shardgate.disk.transfer;
 
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
-import java.util.zip.CRC32C;
 
 /** The progress of one file of a copy. It outlives a change of the sender. */
 final class ReceivedFile {
@@ -9,9 +8,6 @@ final class ReceivedFile {
 
     /** The length of the written prefix. It reaches the file's size only when the file is durable. */
     volatile long writtenBytes;
-
-    /** Covers the written prefix, unless an earlier process wrote the file. Only the writer uses it. */
-    final CRC32C checksum = new CRC32C();
 
     volatile boolean isVerified;
 

@@ -33,14 +33,14 @@ final class WriteRehearsals {
         SpeculativeResult speculative = call.operation == null ? null : call.operation.getResult();
         if (speculative != null) {
             boolean _ = speculative.isValidIn(replica);
-            discardResult(call, replica, speculative.result());
+            discardResult(call, speculative.result());
         } else if (context.isLarge(call) || request.findIncompleteValue() != null || request.findCommitType() != null) {
-            discardResult(call, replica, null);
+            discardResult(call, null);
         } else if (writeCount++ % WRITES_PER_FORCED_WORKER == 0) {
             executeOnWorker(call, replica, time, null);
         } else {
             try {
-                discardResult(call, replica, context.engine().executeWrite(reader, request, time));
+                discardResult(call, context.engine().executeWrite(reader, request, time));
             } catch (CacheMissException miss) {
                 executeOnWorker(call, replica, time, miss);
             }
@@ -53,12 +53,12 @@ final class WriteRehearsals {
         call.operation.executeOnWorker(replica, time, miss);
     }
 
-    private void discardResult(WriteCall call, ShardReplica replica, @Nullable WriteResult executed) {
-        if (executed == null || executed.blockingLock() != null) {
+    private void discardResult(WriteCall call, @Nullable WriteResult result) {
+        if (result == null || result.blockingLock() != null) {
             context.responder().sendReply(call, NO_RESULT, 0, false);
             return;
         }
-        WriteResult result = executed.rebaseResult(replica.getAppendedSequence() + 1);
+        
         byte[] _ = new ShardWrite(call.getShardId(), result.sequence(), result.changes())
                 .encodePayload(ShardWrite.NO_TIME);
         context.responder().sendReply(call, result.reply(), result.sequence(), false);
