@@ -45,7 +45,7 @@ final class CopyReceiver {
     private final CopyWriter writer;
     private final ChunkFetcher fetcher;
     private final Runnable progressListener;
-private final RelayCache relayCache = new RelayCache();
+    private final RelayCache relayCache = new RelayCache();
 
     /** The indexes of the written files that await verification. The first one is being verified. */
     private final ArrayDeque<Integer> unverifiedIndexes = new ArrayDeque<>();
@@ -155,7 +155,8 @@ private final RelayCache relayCache = new RelayCache();
         servedFiles = new ServedFiles(
                 writer.getDirectory(),
                 files.stream().map(file -> file.description).toList(),
-                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes, relayCache);
+                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes,
+                relayCache);
         fetcher.startFetching(files);
         progressListener.run();
     }

@@ -58,7 +58,7 @@ final class WriteRehearsals {
             context.responder().sendReply(call, NO_RESULT, 0, false);
             return;
         }
-        
+
         byte[] _ = new ShardWrite(call.getShardId(), result.sequence(), result.changes())
                 .encodePayload(ShardWrite.NO_TIME);
         context.responder().sendReply(call, result.reply(), result.sequence(), false);
