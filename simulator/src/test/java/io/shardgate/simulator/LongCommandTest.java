@@ -1,6 +1,4 @@
 package io.shardgate.simulator;
-import io.shardgate.protocol.admission.TrafficClass;
-import java.util.stream.IntStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -17,6 +16,7 @@ import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -263,7 +263,21 @@ class LongCommandTest {
         long term = host.getStatus().term();
         return scenario.sendProbe(
                 host,
-                new DataRequest(1, clusterId, 0, 1, term, 0, false, null, arguments, 0, 0, false, trafficClass.createFlowId(0), 0));
+                new DataRequest(
+                        1,
+                        clusterId,
+                        0,
+                        1,
+                        term,
+                        0,
+                        false,
+                        null,
+                        arguments,
+                        0,
+                        0,
+                        false,
+                        trafficClass.createFlowId(0),
+                        0));
     }
 
     private void writeOtherValues(int writeCount) {

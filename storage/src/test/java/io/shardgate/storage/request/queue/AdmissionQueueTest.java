@@ -156,7 +156,8 @@ class AdmissionQueueTest {
     private StorageRequest createCall(int id, int shardId, int flowId, int timeoutMillis) {
         StorageRequest call = new StorageRequest(
                 null,
-                new DataRequest(id, 1, shardId, 1, 1, 0, false, null, new byte[0][], 0, 0, false, flowId, timeoutMillis));
+                new DataRequest(
+                        id, 1, shardId, 1, 1, 0, false, null, new byte[0][], 0, 0, false, flowId, timeoutMillis));
         call.recordArrival(loop.nowNanos);
         return call;
     }
