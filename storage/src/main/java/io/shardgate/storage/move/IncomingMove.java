@@ -9,6 +9,7 @@ import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -59,6 +60,7 @@ final class IncomingMove {
     private final MoveSteps<Step> steps;
     private final GroupCopy copy;
     private final ChangeImporter importer;
+    private final TargetWarmUp warmUp;
     private long streamId;
     private long importStartNanos;
     private boolean isHandoffKnown;
@@ -72,6 +74,7 @@ final class IncomingMove {
         this.source = new RemoteGroup(context, plan.source());
         this.copy = new GroupCopy(context, plan, source);
         this.importer = new ChangeImporter(context, shard);
+        this.warmUp = new TargetWarmUp(context, this::mayWarmUp);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.importStartNanos = context.getNanoTime();
         this.streamId = context.primary().getRoute().term() << 24;
@@ -110,7 +113,7 @@ final class IncomingMove {
     void handleCommit() {
         importer.handleCommit();
         if (isImporting() && shard.getSequence() > reportedSequence) {
-            context.requests().warmUpRowFetches(shard);
+
             sendStatus(0);
         }
     }
@@ -152,6 +155,10 @@ final class IncomingMove {
         } else if (batch.probeNanos() != 0) {
             sendStatus(batch.probeNanos());
         }
+    }
+
+    void handleSamples(RequestSamples samples) {
+        warmUp.handleSamples(samples);
     }
 
     /** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
@@ -215,15 +222,14 @@ final class IncomingMove {
                 blockingReason,
                 context.primary().getMedianCommitLatencyNanos(),
                 probeNanos,
-                isWarmingUp(),
+                mayWarmUp() && context.data().replicas().isPreloading(shard.getReplica()),
                 isHandoffKnown,
-                copy.getProvisionalCheckpointId()));
+                copy.getProvisionalCheckpointId(),
+                warmUp.needsSamples()));
     }
 
-    private boolean isWarmingUp() {
-        return isImporting()
-                && context.getNanoTime() - importStartNanos < MAX_WARM_UP_NANOS
-                && context.data().replicas().isPreloading(shard.getReplica());
+    private boolean mayWarmUp() {
+        return isTakingWrites() && context.getNanoTime() - importStartNanos < MAX_WARM_UP_NANOS;
     }
 
     private boolean isImporting() {

@@ -3,9 +3,11 @@ package io.shardgate.storage.move;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
+import io.shardgate.core.message.MoveMessage.RequestSamples;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
@@ -75,7 +77,8 @@ final class OutgoingMove {
     private final ProgressTimer progress;
     private final HandoffAnnouncer announcer;
     private final long initialMedianCommitNanos;
-    private final long initialWriteNanos;
+    private final SourceLoad load;
+    private final RequestSampler sampler;
     private final WriteGate gate;
     private final ConvergenceController convergence;
     private final BacklogEstimator backlog;
@@ -102,9 +105,12 @@ final class OutgoingMove {
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
-        this.initialWriteNanos = context.requests().getWriteLatency().getUsualNanos();
+        this.load = new SourceLoad(
+                context.requests().getWriteLatency().getUsualNanos(), shard.getCommittedBytes(), context.getNanoTime());
         boolean isOptional = isOptional();
-        this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional);
+        this.sampler = new RequestSampler(context.getNanoTime());
+        this.gate = context.requests()
+                .createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional, sampler::recordWrite);
         this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
         this.backlog = new BacklogEstimator(createBacklogSample());
         long nowNanos = context.getNanoTime();
@@ -132,12 +138,20 @@ final class OutgoingMove {
 
     void handleTick() {
         backlog.recordSample(createBacklogSample());
+        updateLoad();
         if (stream != null) {
             stream.sendProbe();
-            updateCatchUpRate(requireNonNull(status));
+            sendSamples(stream);
+            requireNonNull(catchUpRate)
+                    .updateRate(
+                            new CatchUpRateController.Latencies(
+                                    context.primary().getMedianCommitLatencyNanos(),
+                                    requireNonNull(status).medianCommitLatencyNanos()),
+                            (double) convergence.getWriteBytesPerSecond(),
+                            load.isOverloaded());
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
-                    || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());
+                    || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !isWarmingUp(status));
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
@@ -199,6 +213,7 @@ final class OutgoingMove {
         boolean isFirst = status == null;
         status = newStatus;
 
+        sampler.setEnabled(needsSamples(newStatus));
         target.recordContact(sender);
         target.updateRoute(newStatus.target());
         importedSequence = Math.max(importedSequence, newStatus.committedSequence());
@@ -300,24 +315,21 @@ final class OutgoingMove {
                 importedSequence < 0 ? MoveProgress.Phase.COPYING : MoveProgress.Phase.CATCHING_UP, describeBlocker());
     }
 
-    private void updateCatchUpRate(ImportStatus lastStatus) {
-        long commitNanos = context.primary().getMedianCommitLatencyNanos();
+    private void updateLoad() {
         // The wait at the throttle is intended, and has its own limit.
         long writeNanos = convergence.getThrottleBytesPerSecond() > 0
-                ? commitNanos
+                ? context.primary().getMedianCommitLatencyNanos()
                 : context.requests().getWriteLatency().getRecentNanos();
-        requireNonNull(catchUpRate)
-                .updateRate(
-                        new CatchUpRateController.Latencies(
-                                commitNanos, lastStatus.medianCommitLatencyNanos(), writeNanos),
-                        (double) convergence.getWriteBytesPerSecond(),
-                        context.data().replicas().areStoresBehind());
+        load.updateLoad(
+                context.getNanoTime(),
+                shard.getCommittedBytes(),
+                writeNanos,
+                context.data().replicas().areStoresBehind());
     }
 
     private ChangeStream createStream(Peer sender, ImportStatus newStatus) {
         catchUpRate = new CatchUpRateController(
-                new CatchUpRateController.Latencies(
-                        initialMedianCommitNanos, newStatus.medianCommitLatencyNanos(), initialWriteNanos),
+                new CatchUpRateController.Latencies(initialMedianCommitNanos, newStatus.medianCommitLatencyNanos()),
                 isOptional());
         long sequence = newStatus.receivedSequence();
         long fromIndex = Math.max(
@@ -342,8 +354,24 @@ final class OutgoingMove {
         }
     }
 
-    private static boolean isTargetReady(ImportStatus newStatus) {
-        return !newStatus.isPreloading() && newStatus.blockingReason().isEmpty();
+    private boolean isWarmingUp(ImportStatus newStatus) {
+        return newStatus.isPreloading() || (needsSamples(newStatus) && sampler.isShardHot(context.getNanoTime()));
+    }
+
+    private boolean needsSamples(ImportStatus newStatus) {
+        return newStatus.needsSamples() && context.data().state().getFormatLevel() >= FormatLevels.FILE_CATCH_UP;
+    }
+
+    private void sendSamples(ChangeStream currentStream) {
+        List<byte[]> samples = sampler.pollSamples();
+        if (!samples.isEmpty() && isUndecided()) {
+            currentStream.sendMessage(
+                    new RequestSamples(plan.getIdentity(), samples, sampler.isShardHot(context.getNanoTime())));
+        }
+    }
+
+    private boolean isTargetReady(ImportStatus newStatus) {
+        return !isWarmingUp(newStatus) && newStatus.blockingReason().isEmpty();
     }
 
     private boolean isSwitchOverdue() {
@@ -362,7 +390,8 @@ final class OutgoingMove {
 
     private void sendOffer() {
         checkpointSelector.requestCheckpoint();
-        target.sendMessage(checkpointSelector.createOffer(estimateCheckpointBacklogBytes()));
+        target.sendMessage(
+                checkpointSelector.createOffer(estimateCheckpointBacklogBytes(), load.getMinCopyBytesPerSecond()));
     }
 
     private void recordProgress(ImportStatus newStatus) {
@@ -371,7 +400,7 @@ final class OutgoingMove {
         progress.recordStatus(nowNanos, stream != null && !stream.isSaturated() && isTargetReady(newStatus));
         if (stream != null && stream.isSaturated()) {
             progress.recordBacklog(nowNanos, estimateBacklogBytes(), convergence.isBacklogShrinking());
-        } else if (newStatus.isPreloading() || (stream == null && importedSequence >= 0)) {
+        } else if (isWarmingUp(newStatus) || (stream == null && importedSequence >= 0)) {
             progress.recordProgress(nowNanos);
         }
         if (newStatus.blockingReason().isEmpty()) {
@@ -400,6 +429,9 @@ final class OutgoingMove {
             return "a scrub has outvoted a store from which the target may have copied the shard";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
+        } else if (isOptional() && load.isOverloadPersistent()) {
+            return "the source cannot carry both the move and the shard's writes of " + load.getWriteBytesPerSecond()
+                    + " bytes/s: they stay slow although the move yields";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
@@ -422,7 +454,7 @@ final class OutgoingMove {
         } else if (status != null && !status.blockingReason().isEmpty()) {
             return status.blockingReason();
 
-        } else if (status != null && status.isPreloading() && stream != null && !stream.isSaturated()) {
+        } else if (status != null && isWarmingUp(status) && stream != null && !stream.isSaturated()) {
             return "the target is loading the shard's active records";
         } else if (stream != null && stream.isSaturated() && !convergence.isBacklogShrinking()) {
             return "the shard's writes of " + convergence.getWriteBytesPerSecond()
